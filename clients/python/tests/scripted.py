@@ -13,7 +13,9 @@ Script = Callable[[str, Json], tuple[int, Json]]
 
 
 @contextlib.contextmanager
-def scripted(script: Script, servers: str = "", avoid: bool = False, leaders: Callable[[], str] = str) -> Iterator[str]:
+def scripted(
+    script: Script, servers: str = "", avoid: bool = False, leaders: Callable[[], str] = str
+) -> Iterator[str]:
     """Yields its URL. It keeps connections open and tells of `servers`, as a real one does."""
 
     class Handler(BaseHTTPRequestHandler):

@@ -97,7 +97,12 @@ class _Call:
         given = cluster.servers
         first = given.index(cluster.favourite) if cluster.favourite in given else 0
         self._leader = cluster.leaders.leader_for(request) if request.hurried else None
-        order = [self._leader or cluster.favourite, cluster.favourite, *given[first:], *given[:first]]
+        order = [
+            self._leader or cluster.favourite,
+            cluster.favourite,
+            *given[first:],
+            *given[:first],
+        ]
         self._free = list(dict.fromkeys(order))
         self._open: dict[Server, Attempt] = {}
         self._outcomes: SimpleQueue[tuple[Server, Outcome]] = SimpleQueue()

@@ -2,6 +2,10 @@ package squall.platform.real;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoField;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.SplittableRandom;
@@ -18,8 +22,14 @@ import squall.platform.Loop;
  * asleep. Its queue has no limit, since whoever lets work into the process must bound it there.
  */
 public final class ThreadLoop implements Loop, AutoCloseable {
-  private static final long ORIGIN_NANOS = System.nanoTime();
   private static final long NANOS_IN_MS = 1_000_000;
+
+  /** Its milliseconds begin with the wall clock's, so that servers can act at the same instant. */
+  private static final long ORIGIN_NANOS = startOfThisMillisecond();
+
+  /** The loops that a thread has given tasks and has yet to wake, while it holds that back. */
+  private static final ThreadLocal<@Nullable List<Thread>> UNWOKEN = new ThreadLocal<>();
+
   private static final long MAX_DELAY_MS = Duration.ofDays(36_500).toMillis();
   private static final int TASKS_BETWEEN_TIMER_CHECKS = 64;
 
@@ -49,14 +59,34 @@ public final class ThreadLoop implements Loop, AutoCloseable {
   public void execute(Runnable task) {
     tasks.add(task);
     if (asleep.get() && asleep.compareAndSet(true, false)) {
-      LockSupport.unpark(thread);
+      List<Thread> unwoken = UNWOKEN.get();
+      if (unwoken == null) {
+        LockSupport.unpark(thread);
+      } else {
+        unwoken.add(thread);
+      }
+    }
+  }
+
+  /**
+   * Runs a short task, and wakes the loops that it gives work only at its end. Each then finds all
+   * of it, where it would otherwise begin, send and sync with the first piece alone.
+   */
+  public static void wakingOthersAfter(Runnable task) {
+    List<Thread> unwoken = new ArrayList<>();
+    UNWOKEN.set(unwoken);
+    try {
+      task.run();
+    } finally {
+      UNWOKEN.set(null);
+      unwoken.forEach(LockSupport::unpark);
     }
   }
 
   @Override
   public Timer schedule(long delayMs, Runnable task) {
     Scheduled timer =
-        new Scheduled(nowNanos() + Math.clamp(delayMs, 0, MAX_DELAY_MS) * NANOS_IN_MS, task);
+        new Scheduled((nowMs() + Math.clamp(delayMs, 0, MAX_DELAY_MS)) * NANOS_IN_MS, task);
     if (onOwnThread()) {
       timer.enlist();
     } else {
@@ -160,6 +190,10 @@ public final class ThreadLoop implements Loop, AutoCloseable {
 
   private boolean onOwnThread() {
     return Thread.currentThread().equals(thread);
+  }
+
+  private static long startOfThisMillisecond() {
+    return System.nanoTime() - Instant.now().get(ChronoField.NANO_OF_SECOND) % NANOS_IN_MS;
   }
 
   private static long nowNanos() {

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.collect.ImmutableList;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -33,6 +34,9 @@ public final class SharedLog {
   private static final int FRAME_BYTES = 16 << 20;
   private static final long RETRY_MS = 250;
   private static final long HANG_MS = 500;
+  private static final long BETWEEN_WAVES_MS = 2;
+  private static final int WRITES_OF_A_WAVE = 4;
+  private static final long GATHER_MS = 1;
 
   private record Write(
       List<LogRecord> records,
@@ -63,6 +67,9 @@ public final class SharedLog {
 
   /** Of the last segment. Null once it is written, or if there is no segment. */
   private @Nullable Summary summary;
+
+  private long syncedMs;
+  private long writesInWave;
 
   public SharedLog(Disk disk, Loop diskLoop, long segmentBytes) {
     this.disk = disk;
@@ -173,7 +180,22 @@ public final class SharedLog {
 
   private void wake() {
     if (scheduled.compareAndSet(false, true)) {
-      loop.execute(() -> write(nextBatch()));
+      loop.execute(this::gather);
+    }
+  }
+
+  /**
+   * Servers on a slow beat write in waves, and a sync of a wave's first entries would only hold up
+   * the rest. See journal/one-pipeline.md.
+   */
+  private void gather() {
+    boolean beginsWave = loop.nowMs() - syncedMs >= BETWEEN_WAVES_MS;
+    boolean waits = beginsWave && writesInWave >= WRITES_OF_A_WAVE;
+    writesInWave = beginsWave ? 0 : writesInWave;
+    if (waits) {
+      loop.schedule(GATHER_MS, () -> write(nextBatch()));
+    } else {
+      write(nextBatch());
     }
   }
 
@@ -207,13 +229,19 @@ public final class SharedLog {
       usualWaitMs = Math.max(waitingMs(), usualWaitMs * 7 / 8);
     }
     waitingBytes.addAndGet(-LogRecord.sizeOnDisk(records));
+    syncedMs = loop.nowMs();
+    writesInWave += batch.size();
     int from = 0;
+    Map<Loop, List<Runnable>> news = new LinkedHashMap<>();
     for (Write write : batch) {
       List<Place> own = places.subList(from, from + write.records().size());
       from += own.size();
       queue.remove();
-      write.caller().execute(() -> write.done().accept(own));
+      news.computeIfAbsent(write.caller(), _ -> new ArrayList<>())
+          .add(() -> write.done().accept(own));
     }
+    // In one task, so that the acknowledgements of all its groups share a message.
+    news.forEach((caller, tasks) -> caller.execute(() -> tasks.forEach(Runnable::run)));
     scheduled.set(false);
     if (!queue.isEmpty()) {
       wake();

@@ -5,9 +5,10 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Status reads that go to their leaders, and move on as Squall's clients do: one that fails, or waits for a second, is sent
- * to another server as well. Its first copy follows as soon as its server has answered nothing for
- * a moment. Such a server then gets only a copy of one read each second, until it answers again.
+ * Status reads that go to their leaders, and move on as Squall's clients do: one that fails, or
+ * waits for a second, is sent to another server as well. Its first copy follows as soon as its
+ * server has answered nothing for a moment. Such a server then gets only a copy of one read each
+ * second, until it answers again.
  */
 final class Readers extends PooledSender {
   private static final int MAX_UNANSWERED = 50_000;
@@ -95,8 +96,11 @@ final class Readers extends PooledSender {
     int last = read.server;
     int leader = last < 0 ? reads.leaderOf(read.job) : -1;
     var _ =
-        (leader >= 0 && pool.offer(leader, (connection, server) -> startIfWell(read, connection, server)))
-            || pool.offer((connection, server) -> server != last && startIfWell(read, connection, server))
+        (leader >= 0
+                && pool.offer(
+                    leader, (connection, server) -> startIfWell(read, connection, server)))
+            || pool.offer(
+                (connection, server) -> server != last && startIfWell(read, connection, server))
             || pool.offer((connection, server) -> start(read, connection, server));
   }
 

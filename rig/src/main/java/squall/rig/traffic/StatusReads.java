@@ -1,6 +1,5 @@
 package squall.rig.traffic;
 
-import squall.api.Leaders;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.netty.handler.codec.http2.Http2Headers;
@@ -8,6 +7,7 @@ import java.util.function.Consumer;
 import squall.api.Job;
 import squall.api.JobRequest;
 import squall.api.JobsGrpc;
+import squall.api.Leaders;
 import squall.rig.check.Evidence;
 
 /** Makes status reads, and gives their answers to the checker. */
@@ -30,7 +30,8 @@ final class StatusReads {
     this.share = share;
     this.own = own;
     method = share.dialer().headers(JobsGrpc.getGetJobMethod());
-    methodAskingForLeaders = share.dialer().headers(JobsGrpc.getGetJobMethod()).add(Leaders.HEADER, "?");
+    methodAskingForLeaders =
+        share.dialer().headers(JobsGrpc.getGetJobMethod()).add(Leaders.HEADER, "?");
   }
 
   KnownJobs.Known pick() {

@@ -94,7 +94,7 @@ public final class SocketLoops {
     /** Netty would log the failure, and go on with state that is in doubt. */
     private void runOrHalt(Runnable task) {
       try {
-        task.run();
+        ThreadLoop.wakingOthersAfter(task);
       } catch (RuntimeException | Error e) {
         host.execute(
             () -> {
