@@ -1,14 +1,12 @@
 package squall.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -24,6 +22,7 @@ import squall.api.SetTeamRequest;
 import squall.api.Team;
 import squall.api.Verb;
 import squall.platform.sim.Host;
+import squall.simulation.client.Fate;
 import squall.simulation.client.Script;
 import squall.simulation.client.SimWorker;
 import squall.simulation.client.Submission;
@@ -281,7 +280,6 @@ final class PreemptionTest {
 
   /** See journal/bugs/two-save-times-at-a-teams-limit.md. */
   @Test
-  @Tag("known-issue")
   void aJobThatLacksBothPermitsAndAMachineStartsInOneSaveTime() {
     workers.addAll(lab.workers(2, 1));
     limitTeam(2);
@@ -289,11 +287,32 @@ final class PreemptionTest {
     workers.add(lab.worker(2));
     run(2, Script.lasting(60_000), job -> signalled(job).setQueue("rival"));
 
-    long ms = msUntilStarted(urgentInTeam(1, 2));
+    assertThat(msUntilStarted(urgentInTeam(1, 2))).isLessThan(SAVE_MS + 2_000);
 
-    assertThat(ms).isLessThan(2 * (SAVE_MS + 2_000L));
-    assertThatThrownBy(() -> assertThat(ms).as("its wait").isLessThan(SAVE_MS + 2_000))
-        .hasMessageContaining("its wait");
+    assertThat(victims()).hasSize(4).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aJobWhoseSetupAlwaysFailsStopsItsTeamsJobsEverMoreRarelyAndStartsOnceItIsMended() {
+    workers.addAll(lab.workers(2, 1));
+    limitTeam(2);
+    run(2, new Script(3_000_000, 20_000, 0), PreemptionTest::signalled);
+    workers.forEach(
+        worker -> worker.decideFates(it -> it.getSetupKey().isEmpty() ? null : Fate.SETUP_FAILS));
+    List<String> urgent =
+        submit(
+            1,
+            BRIEF,
+            job -> job.setQueue("other").setPriority(5).setPreempt(true).setSetupScript("make"));
+    lab.sim.runFor(10_000);
+    int early = victims().size();
+    lab.sim.runFor(90_000);
+    assertThat(victims()).hasSize(early);
+
+    workers.forEach(worker -> worker.decideFates(_ -> null));
+    lab.sim.runFor(60_000);
+
+    assertThat(lab.truth.job(urgent.getFirst()).getState()).isEqualTo(JobState.JOB_STATE_SUCCEEDED);
   }
 
   @Test

@@ -21,6 +21,21 @@ public interface Runner {
 
   Run start(Lease lease, Events events);
 
+  /**
+   * Whether its jobs have steps before their commands that may fail, and it can stop after those.
+   */
+  default boolean canPrepare() {
+    return false;
+  }
+
+  /**
+   * As {@link #start}, but once the job has its inputs, image and setup it tells {@link
+   * Events#prepared}, and waits for {@link Run#launch}. Only for a runner that {@link #canPrepare}.
+   */
+  default Run prepare(Lease lease, Events events) {
+    throw new UnsupportedOperationException();
+  }
+
   /** What it can do beside running a command. */
   default List<Ability> abilities() {
     return List.of();
@@ -44,6 +59,11 @@ public interface Runner {
 
   /** One attempt at a job. */
   interface Run extends Host {
+    /** Starts the command of a job that is prepared. The lease now names its devices. */
+    default void launch(Lease lease) {
+      throw new UnsupportedOperationException();
+    }
+
     /** Asks for a checkpoint now. Returns false if this job cannot be asked. */
     boolean askToSave();
 
@@ -132,6 +152,9 @@ public interface Runner {
   interface Events {
     /** The job's setup script has succeeded, now or for an earlier job. */
     default void setUp() {}
+
+    /** Only its command is left to start. */
+    default void prepared() {}
 
     /** Its command waits for a process, which takes seconds on a crowded machine. */
     default void starting() {}

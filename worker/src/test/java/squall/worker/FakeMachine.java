@@ -36,6 +36,11 @@ public final class FakeMachine implements Runner {
   /** It cannot start a job while this many run. */
   int roomForJobs = Integer.MAX_VALUE;
 
+  /** Unless 0, a job that preempts takes this long to prepare. */
+  public long setupMs;
+
+  public boolean setupsFail;
+
   int disk = 100;
   long stopMs = 10;
   public long saveMs = 500;
@@ -90,10 +95,31 @@ public final class FakeMachine implements Runner {
   }
 
   @Override
+  public boolean canPrepare() {
+    return setupMs > 0;
+  }
+
+  @Override
+  public Run prepare(Lease lease, Events events) {
+    Copy copy = new Copy(lease, events);
+    if (setupsFail) {
+      copy.endIn(setupMs, AttemptResult.of(Outcome.OUTCOME_SETUP_FAILED, 1, "not found"));
+    } else {
+      process.schedule(setupMs, events::prepared);
+    }
+    return copy;
+  }
+
+  @Override
   public Run start(Lease lease, Events events) {
+    return run(new Copy(lease, events));
+  }
+
+  private Run run(Copy copy) {
+    Lease lease = copy.lease;
+    Events events = copy.events;
     FakeJob job = cluster.job(lease.getJobId());
     job.executions++;
-    Copy copy = new Copy(lease, events);
     copies.add(copy);
     if (running() > roomForJobs) {
       copy.ended = true;
@@ -116,7 +142,7 @@ public final class FakeMachine implements Runner {
 
   /** One execution of a job. */
   public final class Copy implements Run {
-    public final Lease lease;
+    public Lease lease;
     final long startedAtMs = cluster.time.nowMs();
     Outcome stoppedFor = Outcome.OUTCOME_UNSPECIFIED;
     boolean ended;
@@ -129,6 +155,12 @@ public final class FakeMachine implements Runner {
     private Copy(Lease lease, Events events) {
       this.lease = lease;
       this.events = events;
+    }
+
+    @Override
+    public void launch(Lease equipped) {
+      lease = equipped;
+      var _ = run(this);
     }
 
     void save(String text) {

@@ -42,10 +42,14 @@ public final class Preemptions {
   /** As the priority of an opening's victims, when there need be none. */
   private static final long FREE = Long.MIN_VALUE;
 
-  private static final Comparator<Opening> CHEAPEST_FIRST =
+  static final Comparator<Opening> CHEAPEST_FIRST =
       comparingLong(Opening::getVictimPriority).thenComparingLong(Opening::getVictimSlots);
 
-  private record Option(Pull pull, Opening opening) {}
+  record Option(Session session, Opening opening) {
+    Pull pull() {
+      return session.pull();
+    }
+  }
 
   private final FrontParts parts;
   private final Sessions sessions;
@@ -58,14 +62,14 @@ public final class Preemptions {
   public Preemptions(FrontParts parts, Sessions sessions) {
     this.parts = parts;
     this.sessions = sessions;
-    inTeams = new TeamPreemptions(parts, sessions, this::countOpenings);
+    inTeams = new TeamPreemptions(parts, sessions, this::optionsInTeam);
     survey =
         new Survey<>(
             parts,
             "preempt",
             Need.parser(),
             Openings.parser(),
-            it -> completedFuture(openings(it)));
+            it -> completedFuture(openings(options(it))));
   }
 
   public void start() {
@@ -137,13 +141,13 @@ public final class Preemptions {
       for (long jobs = Math.min(left, option.opening.getJobs()); jobs > 0; ) {
         Line next =
             lines.stream()
-                .filter(it -> it.hasAvailable() && option.pull.admits(it))
+                .filter(it -> it.hasAvailable() && option.pull().admits(it))
                 .min(comparing(Line::rank))
                 .orElse(null);
         if (next == null) {
           break;
         }
-        int asked = sessions.dispatcher().askBeyondRoom(option.pull, next, jobs);
+        int asked = sessions.dispatcher().askBeyondRoom(option.pull(), next, jobs);
         if (asked == 0) {
           return;
         }
@@ -157,10 +161,10 @@ public final class Preemptions {
   }
 
   /** What this server would do with such jobs, with alike openings counted together. */
-  private Openings openings(Need need) {
+  static Openings openings(List<Option> options) {
     Openings.Builder openings = Openings.newBuilder();
     Opening.Builder last = null;
-    for (Option option : options(need)) {
+    for (Option option : options) {
       if (last != null && CHEAPEST_FIRST.compare(last.build(), option.opening) == 0) {
         last.setJobs(last.getJobs() + option.opening.getJobs());
       } else {
@@ -170,11 +174,13 @@ public final class Preemptions {
     return openings.build();
   }
 
-  private long countOpenings(Line line) {
+  /** As {@link #options}, though the line has no permits. */
+  private List<Option> optionsInTeam(Line line) {
     Need need = need(line);
     List<Option> options = new ArrayList<>();
     sessions.alive().filter(Session::takesJobs).forEach(it -> addOptions(it, need, options));
-    return options.stream().mapToLong(option -> option.opening.getJobs()).sum();
+    options.sort(comparing(Option::opening, CHEAPEST_FIRST));
+    return options;
   }
 
   /** Cheapest first. None unless this server could ask for such a job now. */
@@ -215,7 +221,7 @@ public final class Preemptions {
                 .setVictimPriority(going == 0 ? FREE : levels.get(going - 1).getPriority())
                 .setVictimSlots(going == 0 ? 0 : shape.getSlots() - idleSlots)
                 .setJobs(jobs - counted);
-        options.add(new Option(pull, opening.build()));
+        options.add(new Option(session, opening.build()));
         counted = jobs;
       }
     }

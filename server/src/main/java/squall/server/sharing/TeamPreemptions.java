@@ -2,10 +2,12 @@ package squall.server.sharing;
 
 import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingInt;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.primitives.Ints;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -14,20 +16,25 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.ToLongFunction;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import squall.api.MakeWay;
 import squall.api.Preemptible;
+import squall.core.proto.Shape;
 import squall.server.FrontParts;
 import squall.server.board.Line;
 import squall.server.board.QueueView;
 import squall.server.call.Calls;
+import squall.server.dispatch.Pull;
 import squall.server.fleet.Survey;
 import squall.server.fleet.SurveyedMachines;
 import squall.server.lease.Session;
 import squall.server.lease.Sessions;
+import squall.server.proto.Opening;
 import squall.server.proto.TeamNeed;
 import squall.server.proto.TeamOpenings;
 import squall.server.proto.TeamVictims;
+import squall.server.sharing.Preemptions.Option;
 
 /**
  * Makes room under a team's limit for its jobs that preempt. These can have no lease until victims
@@ -55,7 +62,8 @@ final class TeamPreemptions {
 
   private final FrontParts parts;
   private final Sessions sessions;
-  private final ToLongFunction<Line> openings;
+  private final Function<Line, List<Option>> openings;
+  private final FailedStarts failedStarts = new FailedStarts();
   private final Survey<TeamNeed, TeamOpenings> survey;
   private final Set<Line> surveyed = new HashSet<>();
   private final Map<Line, Map<Session, Order>> orders = new LinkedHashMap<>();
@@ -63,8 +71,13 @@ final class TeamPreemptions {
   /** Until when their teams keep permits for these, as some server's victims are making way. */
   private final Map<Line, Long> savedUntilMs = new LinkedHashMap<>();
 
-  /** {@code openings} counts a line's jobs that this server's machines could take. */
-  TeamPreemptions(FrontParts parts, Sessions sessions, ToLongFunction<Line> openings) {
+  /** The machines on which other teams' jobs are making way for these at the same time. */
+  private final Map<Line, List<Session>> cleared = new LinkedHashMap<>();
+
+  /**
+   * {@code openings} says where this server's machines could take a line's jobs, cheapest first.
+   */
+  TeamPreemptions(FrontParts parts, Sessions sessions, Function<Line, List<Option>> openings) {
     this.parts = parts;
     this.sessions = sessions;
     this.openings = openings;
@@ -111,15 +124,26 @@ final class TeamPreemptions {
         .removeIf(it -> it.getValue() < nowMs || it.getKey().startableButForTeam() == 0);
     savedUntilMs.keySet().forEach(it -> priorities.merge(it.sharer(), priority(it), Math::max));
     priorities.forEach(parts.board()::saveForUrgent);
+    for (Line line : List.copyOf(cleared.keySet())) {
+      if (!savedUntilMs.containsKey(line)) {
+        requireNonNull(cleared.remove(line)).forEach(session -> stopKeeping(session, line));
+      }
+    }
   }
 
   private static boolean ends(Line line, Session session, Order order, long nowMs) {
     order.endsMs = going(session, line) > 0 ? nowMs + LINGER_MS : order.endsMs;
     boolean ends = order.endsMs < nowMs || session.isClosed() || line.lanes().isEmpty();
-    if (ends && line.equals(session.pull().keptFor())) {
-      session.pull().keepFor(null, 0);
+    if (ends) {
+      stopKeeping(session, line);
     }
     return ends;
+  }
+
+  private static void stopKeeping(Session session, Line line) {
+    if (line.equals(session.pull().keptFor())) {
+      session.pull().keepFor(null, 0);
+    }
   }
 
   private TeamNeed need(Line line) {
@@ -132,14 +156,21 @@ final class TeamPreemptions {
       return TeamOpenings.getDefaultInstance();
     }
     if (need.getMakingWay()) {
-      savedUntilMs.put(line, parts.loop().nowMs() + LINGER_MS / 2);
+      if (savedUntilMs.put(line, parts.loop().nowMs() + LINGER_MS / 2) == null) {
+        failedStarts.noteEviction(setupKey(line), parts.loop().nowMs());
+      }
+      clear(line, need.getClearOrDefault(parts.cluster().self(), 0));
       expire();
     }
     Map<TeamVictims, Long> slots = new TreeMap<>(CHEAPEST_FIRST);
     candidates(line).forEach(it -> slots.merge(it.victims, it.victims.getSlots(), Long::sum));
     TeamOpenings.Builder answer =
         TeamOpenings.newBuilder()
-            .setJobs(openings.applyAsLong(line))
+            .setOpenings(Preemptions.openings(openings.apply(line)))
+            .setSetupFailed(
+                anyMachine(line, it -> it.pull().lack(line.key().getShape()) == Pull.Lack.SETUP))
+            .setSetupPassed(
+                anyMachine(line, it -> it.status().getPassedSetupsList().contains(setupKey(line))))
             .setSlotsGoing(
                 orders.getOrDefault(line, Map.of()).values().stream()
                     .mapToLong(it -> it.slots)
@@ -148,12 +179,92 @@ final class TeamPreemptions {
     return answer.build();
   }
 
+  private boolean anyMachine(Line line, Predicate<Session> test) {
+    return !setupKey(line).isEmpty() && sessions.alive().anyMatch(test);
+  }
+
+  /**
+   * Has machines free slots for so many jobs now, or they would begin only when the permits come.
+   */
+  private void clear(Line line, long jobs) {
+    if (jobs == 0 || cleared.containsKey(line)) {
+      return;
+    }
+    Map<Session, Long> chosen = new LinkedHashMap<>();
+    long left = jobs;
+    for (Option option : openings.apply(line)) {
+      long here = Math.min(left, option.opening().getJobs());
+      if (here > 0) {
+        chosen.merge(option.session(), here, Long::sum);
+      }
+      left -= here;
+    }
+    chosen.entrySet().removeIf(it -> !lacksOnlySlots(it.getKey().pull(), line, it.getValue()));
+    chosen.forEach(
+        (session, here) -> {
+          session.pull().keepFor(line, here);
+          long slots = here * slots(line) - session.pull().freeSlots();
+          session.order(
+              MakeWay.newBuilder()
+                  .setPriority(priority(line))
+                  .setSlots(Ints.saturatedCast(slots))
+                  .build());
+        });
+    cleared.put(line, List.copyOf(chosen.keySet()));
+  }
+
+  /** An order names only slots, so for anything else the worker must see the lease. */
+  private static boolean lacksOnlySlots(Pull pull, Line line, long jobs) {
+    Shape shape = line.key().getShape();
+    return pull.keptFor() == null
+        && pull.freeSlots() < jobs * slots(line)
+        && pull.resourcesFor(shape) >= jobs
+        && pull.freeMemoryMib() >= jobs * Integer.toUnsignedLong(shape.getMemoryMib());
+  }
+
+  /**
+   * By server: the jobs that will lack a machine, if all victims are on machines that none fits.
+   */
+  private static Map<String, Long> toClear(long jobs, Map<String, TeamOpenings> answers) {
+    Map<String, Long> byServer = new TreeMap<>();
+    List<Map.Entry<String, Opening>> openings = new ArrayList<>();
+    for (var server : new TreeMap<>(answers).entrySet()) {
+      TeamOpenings answer = server.getValue();
+      if (answer.getSlotsGoing() > 0
+          || !answer.getVictimsList().stream().allMatch(TeamVictims::getElsewhere)) {
+        return byServer;
+      }
+      answer
+          .getOpenings()
+          .getOpeningsList()
+          .forEach(it -> openings.add(Map.entry(server.getKey(), it)));
+    }
+    openings.sort(Map.Entry.comparingByValue(Preemptions.CHEAPEST_FIRST));
+    long left = jobs;
+    for (var opening : openings) {
+      long here = Math.min(left, opening.getValue().getJobs());
+      byServer.merge(opening.getKey(), here, Long::sum);
+      left -= here;
+    }
+    return byServer;
+  }
+
   /** Of equal victims, those at the server whose name comes first go. */
   private void serve(Line line, Map<String, TeamOpenings> answers) {
     if (!concerns(line)) {
       return;
     }
-    long lacking = lacking(line, List.copyOf(answers.values()));
+    if (answers.values().stream().anyMatch(TeamOpenings::getSetupPassed)) {
+      failedStarts.notePass(setupKey(line));
+    } else if (answers.values().stream().anyMatch(TeamOpenings::getSetupFailed)) {
+      failedStarts.noteFailure(setupKey(line));
+    }
+    if (failedStarts.pauses(setupKey(line), parts.loop().nowMs())) {
+      return;
+    }
+    long free = freeSlots(line, answers.values());
+    long jobs = startable(line, free, answers.values());
+    long lacking = jobs <= 0 ? 0 : jobs * slots(line) - free;
     long own = 0;
     Map<Session, Long> ordered = ordered(line);
     for (Candidate next : candidates(line)) {
@@ -173,24 +284,31 @@ final class TeamPreemptions {
       own += next.victims.getSlots();
     }
     if (own > 0) {
-      var _ = survey.ask(need(line), Preemptions.SURVEY_PATIENCE_MS);
+      TeamNeed need = need(line).toBuilder().putAllClear(toClear(jobs, answers)).build();
+      var _ = survey.ask(need, Preemptions.SURVEY_PATIENCE_MS);
     }
   }
 
-  /** The slots still to be freed. None go for a job that would lack a machine, or more of them. */
-  private static long lacking(Line line, List<TeamOpenings> answers) {
+  /** Those that the team has under its limit, or soon will. */
+  private static long freeSlots(Line line, Collection<TeamOpenings> answers) {
     QueueView team = line.sharer();
-    long free = team.policy().getMaxRunning() - team.runningSlots();
+    return team.policy().getMaxRunning()
+        - team.runningSlots()
+        + answers.stream().mapToLong(TeamOpenings::getSlotsGoing).sum();
+  }
+
+  /**
+   * How many of its jobs could start. No victim goes for one that would lack a machine, or more.
+   */
+  private static long startable(Line line, long freeSlots, Collection<TeamOpenings> answers) {
     long victims = 0;
     long places = 0;
     for (TeamOpenings answer : answers) {
-      free += answer.getSlotsGoing();
       victims += answer.getVictimsList().stream().mapToLong(TeamVictims::getSlots).sum();
-      places += answer.getJobs();
+      places += answer.getOpenings().getOpeningsList().stream().mapToLong(Opening::getJobs).sum();
     }
-    long jobs =
-        Math.min(Math.min(line.startableButForTeam(), places), (free + victims) / slots(line));
-    return jobs <= 0 ? 0 : jobs * slots(line) - free;
+    return Math.min(
+        Math.min(line.startableButForTeam(), places), (freeSlots + victims) / slots(line));
   }
 
   private void order(Line line, Candidate candidate, long slots, long inAll) {
@@ -266,6 +384,10 @@ final class TeamPreemptions {
 
   private static int slots(Line line) {
     return line.key().getShape().getSlots();
+  }
+
+  private static String setupKey(Line line) {
+    return line.key().getShape().getSetupKey();
   }
 
   private static int priority(Line line) {

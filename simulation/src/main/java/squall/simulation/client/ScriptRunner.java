@@ -75,6 +75,10 @@ public final class ScriptRunner implements Runner {
         ownsThem, Check.MAY_START, "%s began with the devices %s.", lease.getJobId(), devices);
     Copy copy = new Copy(new Progress(lease), devices, events);
     Fate fate = fates.apply(lease);
+    if (Fate.SETUP_FAILS.equals(fate)) {
+      scheduler.execute(() -> copy.end(AttemptResult.of(Outcome.OUTCOME_SETUP_FAILED, 1, "")));
+      return copy;
+    }
     int runMs = fate == null ? Script.of(lease).runMs() : fate.afterMs();
     secondRuns.started(lease, runMs + Script.finallyMs(lease) + lease.getSpec().getSilenceMs());
     if (fate == null) {

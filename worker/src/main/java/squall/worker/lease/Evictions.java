@@ -23,7 +23,8 @@ import squall.worker.capacity.WorkerCapacity;
 
 /**
  * Makes room for jobs that preempt. Such a job is leased beyond the worker's offer, and waits here
- * until others have gone. So no job is stopped for one that starts elsewhere, or not at all.
+ * until others have gone. They go only once it has its inputs, its image and its setup. So no job
+ * is stopped for one that starts elsewhere, or not at all.
  */
 public final class Evictions {
   private static final int PRIORITIES_IN_STATUS = 64;
@@ -45,6 +46,9 @@ public final class Evictions {
   /** The waiting jobs for which no victims have been chosen yet. */
   private final Set<HeldLease> unplanned = new LinkedHashSet<>();
 
+  /** Of those, the ones that are being prepared, and then the renewal that each waits for. */
+  private final Map<HeldLease, Long> preparing = new LinkedHashMap<>();
+
   /** The jobs that are making way, and for which. One that does so for no job here names itself. */
   private final Map<HeldLease, HeldLease> victims = new LinkedHashMap<>();
 
@@ -63,9 +67,17 @@ public final class Evictions {
   }
 
   /** For a job that preempts, and has taken more room than there was. */
-  void admit(HeldLease lease) {
+  void admit(HeldLease lease, boolean preparesFirst) {
+    if (preparesFirst) {
+      preparing.put(lease, Long.MAX_VALUE);
+    }
     unplanned.add(lease);
     waiting.add(lease);
+  }
+
+  /** Its victims are chosen once that renewal has brought the jobs' priorities up to date. */
+  void onPrepared(HeldLease lease, long renewal) {
+    preparing.replace(lease, renewal);
   }
 
   boolean delays(HeldLease lease) {
@@ -78,7 +90,8 @@ public final class Evictions {
     if (waiting.isEmpty()) {
       return;
     }
-    waiting.removeIf(lease -> !lease.isWaiting());
+    waiting.removeIf(lease -> !lease.isWaiting() && !lease.isStaying());
+    preparing.keySet().retainAll(waiting);
     unplanned.retainAll(waiting);
     ResourceSum idle = capacity.spare();
     waiting.forEach(lease -> idle.add(lease, 1));
@@ -87,11 +100,12 @@ public final class Evictions {
         idle.add(lease, -1);
         waiting.remove(lease);
         unplanned.remove(lease);
+        preparing.remove(lease);
         onRoom.accept(lease);
       }
     }
     List.copyOf(unplanned).stream()
-        .filter(lease -> lease.awaitedRenewal() == 0)
+        .filter(lease -> lease.awaitedRenewal() == 0 && !preparing.containsKey(lease))
         .forEach(this::plan);
   }
 
@@ -122,6 +136,7 @@ public final class Evictions {
   }
 
   void onRenewed(long renewal) {
+    preparing.values().removeIf(awaited -> awaited <= renewal);
     review();
     while (!orders.isEmpty() && orders.element().renewal <= renewal) {
       makeWay(orders.remove().makeWay);
@@ -168,9 +183,11 @@ public final class Evictions {
             .toList();
   }
 
-  /** One that only waits for the store has given up its room. */
-  private static boolean occupies(HeldLease lease) {
-    return lease.isRunning() && lease.seat == WorkerCapacity.Seat.TAKEN;
+  /**
+   * One that only waits for the store has given up its room, and one that preempts has none yet.
+   */
+  private boolean occupies(HeldLease lease) {
+    return lease.isRunning() && lease.seat == WorkerCapacity.Seat.TAKEN && !delays(lease);
   }
 
   private static void add(HeldLease lease, Preemptible.Builder level) {

@@ -23,6 +23,8 @@ public sealed interface HandBackReason {
   /** It exited just as its machine was being shut down. */
   record VoidExit(int exitCode) implements HandBackReason {}
 
+  record NoRoom() implements HandBackReason {}
+
   record NoRoomForInputs() implements HandBackReason {}
 
   record PassUnstored() implements HandBackReason {}
@@ -45,6 +47,7 @@ public sealed interface HandBackReason {
                   + (lease.signals.voidExits()
                       ? " after " + Signals.TERM_TO_ALL
                       : " as its machine was leaving");
+          case NoRoom _ -> "its machine had no room for it";
           case NoRoomForInputs _ -> "its machine had too little disk space free for its inputs";
           case PassUnstored _ -> "it passed, but its files were not stored";
           case FailureStands _ -> "an earlier failure stands";

@@ -1,5 +1,8 @@
 package squall.worker.lease;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -65,6 +68,11 @@ public final class HeldLeases {
   /** Each job's newest lease, until that is closed and its job is gone. */
   private final Map<String, HeldLease> byJob = new LinkedHashMap<>();
 
+  /** Jobs that preempt, and are prepared or being prepared while their victims still run. */
+  private final Map<HeldLease, Preparation> unlaunched = new HashMap<>(0);
+
+  private record Preparation(Lease granted, boolean done) {}
+
   private int running;
 
   public HeldLeases(
@@ -91,7 +99,7 @@ public final class HeldLeases {
     speed = new SpeedWatch(scheduler, observer, handBacks, onChange);
     slices = new Slices(scheduler, handBacks, renewals::renewNow);
     evictions =
-        new Evictions(capacity, handBacks, byJob.values(), this::startIfReady, reports::refuse);
+        new Evictions(capacity, handBacks, byJob.values(), this::startIfReady, this::refuse);
     blame =
         new Blame(
             scheduler,
@@ -194,7 +202,7 @@ public final class HeldLeases {
     boolean fits = capacity.spare().covers(held);
     boolean preempts = !fits && !lease.hasProvisional() && lease.getSpec().getPreempt();
     if (preempts) {
-      evictions.admit(held);
+      evictions.admit(held, runner.canPrepare());
     }
     if (doubtful || preempts) {
       held.awaitRenewal(renewals.renewNow());
@@ -303,21 +311,57 @@ public final class HeldLeases {
   }
 
   private void startIfReady(HeldLease held) {
+    launchIfReady(held);
     if (!(held.copy() instanceof Copy.Waiting(Lease granted, long awaitedRenewal))
         || held.seat == WorkerCapacity.Seat.AWAITED
         || awaitedRenewal != 0
         || held.predecessor != null
-        || evictions.delays(held)) {
+        || (evictions.delays(held) && !runner.canPrepare())) {
       return;
     }
-    Lease lease = devices.take(held, granted);
+    boolean early = evictions.delays(held) && runner.canPrepare();
+    Lease lease = early ? granted : devices.take(held, granted);
     if (lease != null) {
       running++;
       blame.onStart(held);
       slices.onStart(held, lease);
       silences.onStart(held, lease);
       speed.onStart(held, lease);
-      held.onStart(runner.start(lease, new RunningAttempt(this, scheduler, held, lease)));
+      RunningAttempt attempt = new RunningAttempt(this, scheduler, held, lease);
+      held.onStart(early ? runner.prepare(lease, attempt) : runner.start(lease, attempt));
+      if (early) {
+        unlaunched.put(held, new Preparation(lease, false));
+      }
+    }
+  }
+
+  void onPrepared(HeldLease held) {
+    unlaunched.computeIfPresent(held, (_, begun) -> new Preparation(begun.granted, true));
+    if (evictions.delays(held)) {
+      evictions.onPrepared(held, renewals.renewNow());
+    }
+    launchIfReady(held);
+  }
+
+  private void launchIfReady(HeldLease held) {
+    if (!unlaunched.isEmpty()
+        && unlaunched.get(held) instanceof Preparation(Lease granted, boolean done)
+        && done
+        && held.isStaying()
+        && !evictions.delays(held)) {
+      Lease equipped = devices.take(held, granted);
+      if (equipped != null) {
+        unlaunched.remove(held);
+        requireNonNull(held.run()).launch(equipped);
+      }
+    }
+  }
+
+  private void refuse(HeldLease held) {
+    if (held.isWaiting()) {
+      reports.refuse(held);
+    } else {
+      held.interrupt(new HandBackReason.NoRoom());
     }
   }
 
@@ -335,7 +379,7 @@ public final class HeldLeases {
   void onEnded(HeldLease held, Runnable conclude) {
     running--;
     capacity.free(held);
-    if (!held.use.isEmpty()) {
+    if (unlaunched.remove(held) == null && !held.use.isEmpty()) {
       devices.giveBack(held);
       byJob.values().forEach(this::startIfReady);
     }

@@ -69,6 +69,11 @@ final class RunningAttempt implements Runner.Events {
   }
 
   @Override
+  public void prepared() {
+    leases.onPrepared(held);
+  }
+
+  @Override
   public void starting() {
     held.command.onWaitForProcess();
   }

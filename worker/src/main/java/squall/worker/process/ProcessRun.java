@@ -43,6 +43,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
   private final RunnerContext context;
   private final Lease lease;
   private final Runner.Events events;
+  private final boolean pauses;
   private final Output output;
   private final JobInputs inputs;
   private final ImageUser imageUser = new ImageUser();
@@ -53,9 +54,12 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
   private volatile SetupCache.@Nullable Setup imageFetch;
   private volatile SetupCache.@Nullable Setup setup;
   private volatile @Nullable Launch launch;
+  private @Nullable Path setupFolder;
   private boolean ended;
 
-  ProcessRun(RunnerContext context, Lease lease, Runner.Events events) {
+  /** One that {@code pauses} starts its command only when told to {@link #launch}. */
+  ProcessRun(RunnerContext context, Lease lease, Runner.Events events, boolean pauses) {
+    this.pauses = pauses;
     this.context = context;
     this.lease = lease;
     this.events = events;
@@ -224,7 +228,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
 
   @Override
   public void onSetUp(Path folder) {
-    launch(folder);
+    onPrepared(folder);
   }
 
   @Override
@@ -260,7 +264,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
 
   private void setUp() {
     if (lease.getSpec().getSetupScript().isEmpty()) {
-      launch(null);
+      onPrepared(null);
       return;
     }
     boolean alone = needsOwnSetup();
@@ -280,12 +284,30 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
         >= MOST_SHARED_LOSSES;
   }
 
-  private void launch(@Nullable Path setupFolder) {
+  private void onPrepared(@Nullable Path folder) {
+    setupFolder = folder;
+    if (pauses) {
+      events.starting();
+      events.prepared();
+    } else {
+      launchNow(lease);
+    }
+  }
+
+  @Override
+  public void launch(Lease equipped) {
+    context.loop().execute(() -> launchNow(equipped));
+  }
+
+  private void launchNow(Lease equipped) {
+    if (ended) {
+      return;
+    }
     if (setupFolder != null || image != null) {
       events.setUp();
     }
     events.starting();
-    JobSite site = new JobSite(context, lease, output, inputs, setupFolder, image);
+    JobSite site = new JobSite(context, equipped, output, inputs, setupFolder, image);
     launch = new Launch(site, files, new Conditions(site, setup, imageFetch), events, this::end);
     launch.start();
   }

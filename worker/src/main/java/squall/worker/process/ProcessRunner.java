@@ -91,7 +91,20 @@ public final class ProcessRunner implements Runner {
 
   @Override
   public Run start(Lease lease, Events events) {
-    ProcessRun run = new ProcessRun(context, lease, onScheduler(events));
+    return begin(new ProcessRun(context, lease, onScheduler(events), /* pauses= */ false));
+  }
+
+  @Override
+  public boolean canPrepare() {
+    return true;
+  }
+
+  @Override
+  public Run prepare(Lease lease, Events events) {
+    return begin(new ProcessRun(context, lease, onScheduler(events), /* pauses= */ true));
+  }
+
+  private Run begin(ProcessRun run) {
     context.loop().execute(run::begin);
     return run;
   }
@@ -179,6 +192,11 @@ public final class ProcessRunner implements Runner {
       @Override
       public void setUp() {
         scheduler.execute(events::setUp);
+      }
+
+      @Override
+      public void prepared() {
+        scheduler.execute(events::prepared);
       }
 
       @Override

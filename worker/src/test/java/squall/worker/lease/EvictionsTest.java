@@ -2,6 +2,7 @@ package squall.worker.lease;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static squall.api.Outcome.OUTCOME_RELEASED;
+import static squall.api.Outcome.OUTCOME_SETUP_FAILED;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,6 +38,75 @@ class EvictionsTest {
     assertThat(urgent.executions).isEqualTo(1);
     assertThat(overtaken.executions).isZero();
     assertThat(overtaken.outcomes()).containsExactly(OUTCOME_RELEASED);
+  }
+
+  private FakeJob victimOfASlowSetup() {
+    machine.setupMs = 3_000;
+    cluster.time.advance(1_000);
+    FakeJob victim = lease(0, false);
+    cluster.time.advance(1_000);
+    return victim;
+  }
+
+  @Test
+  void nobodyMakesWayForAJobWhoseSetupFailsUntilThatIsMended() {
+    FakeJob victim = victimOfASlowSetup();
+    machine.setupsFail = true;
+    FakeJob urgent = lease(5, true);
+    cluster.time.advance(10_000);
+    assertThat(urgent.outcomes()).containsExactly(OUTCOME_SETUP_FAILED);
+    assertThat(victim.outcomes()).isEmpty();
+
+    machine.setupsFail = false;
+    machine.session().grant(urgent);
+    cluster.time.advance(2_900);
+    assertThat(victim.checkpoint.getSequence()).isZero();
+    cluster.time.advance(1_500);
+
+    assertThat(victim.outcomes()).containsExactly(OUTCOME_RELEASED);
+    assertThat(urgent.executions).isEqualTo(1);
+    assertThat(machine.running()).isEqualTo(1);
+  }
+
+  @Test
+  void norForOneThatIsCancelledDuringItsSetup() {
+    FakeJob victim = victimOfASlowSetup();
+    FakeJob urgent = lease(5, true);
+    cluster.time.advance(1_000);
+
+    urgent.state = JobState.JOB_STATE_CANCELLED;
+    cluster.time.advance(10_000);
+
+    assertThat(urgent.executions).isZero();
+    assertThat(victim.outcomes()).isEmpty();
+  }
+
+  @Test
+  void aJobWhoseVictimEndsDuringItsSetupStartsWhenThatIsDone() {
+    FakeJob victim = victimOfASlowSetup();
+    cluster.time.advance(58_000);
+    FakeJob urgent = lease(5, true);
+
+    cluster.time.advance(2_900);
+    assertThat(urgent.executions).isZero();
+    cluster.time.advance(300);
+
+    assertThat(urgent.executions).isEqualTo(1);
+    assertThat(victim.state).isEqualTo(JobState.JOB_STATE_SUCCEEDED);
+  }
+
+  @Test
+  void aPreparedJobThatHasNoVictimsIsHandedBack() {
+    machine.setupMs = 3_000;
+    cluster.time.advance(1_000);
+    lease(9, false);
+    cluster.time.advance(1_000);
+    FakeJob urgent = lease(5, true);
+
+    cluster.time.advance(5_000);
+
+    assertThat(urgent.executions).isZero();
+    assertThat(urgent.outcomes()).containsExactly(OUTCOME_RELEASED);
   }
 
   @Test
