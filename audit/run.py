@@ -23,6 +23,7 @@ from audit.load.followers import CommandFollower, Follower
 from audit.load.integrators import Integrator
 from audit.load.json_workers import CampaignWorker, JsonWorker, Saver, SteadyWorker, Zombie
 from audit.load.large_queues import BulkWorker, Steerer
+from audit.load.moved_tests import Mover
 from audit.load.outsiders import Outsider
 from audit.load.owed_cases import Bailiff, Debtor
 from audit.load.pipelines import Gater, Pooler, Rerunner, TeamLead, Waiver
@@ -147,6 +148,7 @@ def _invite(crowd: Crowd, plan: Plan) -> list[Outsider]:
         kinds += [Waiver, *[Rerunner] * _RERUNNERS]
     if plan.fleet:
         kinds += [SuiteRunner, Reclaimer, Tester, LargeResumer if plan.files else Resumer]
+        kinds += [Mover]
     if plan.files:
         kinds += [Builder, Wrecker, Integrator, Integrator]
     if plan.reports:

@@ -357,6 +357,14 @@ class Client:
         reply = self._post("/v1/query/failures", request | {"limit": limit}, _SCAN_S)
         return list(reply.get("groups", []))
 
+    def stragglers(self, sweep: str, *, limit: int = 100) -> list[Json]:
+        """A sweep's running jobs that are far past their expected times, worst first.
+
+        Each has its `id`, `machine`, `runningSeconds` and `expectedSeconds`.
+        """
+        path = f"/v1/sweeps/{_in_path(sweep)}/stragglers?limit={limit:d}"
+        return list(self._cluster.call(_request(path, None, _SCAN_S)).get("jobs", []))
+
     def cases(self, job: Job) -> list[Case]:
         """All the test cases of a job's result. A job may fail with none, so gate on its state."""
         report = job.raw.get("result", {}).get("report", {})

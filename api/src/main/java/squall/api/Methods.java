@@ -15,6 +15,7 @@ public final class Methods {
           "Explain",
           "GetSweep",
           "ListSweeps",
+          "ListStragglers",
           "ListJobs",
           "Count",
           "Follow",

@@ -48,6 +48,7 @@ public final class Commands {
               new Entry("exec", "inspect.ExecCommand"),
               new Entry("fetch", "inspect.FetchCommand"),
               new Entry("failures", "inspect.FailuresCommand"),
+              new Entry("stragglers", "inspect.StragglersCommand"),
               new Entry("explain", "inspect.ExplainCommand"),
               new Entry("reproduce", "inspect.ReproduceCommand")),
           new Group(

@@ -31,6 +31,8 @@ import squall.api.JobRequest;
 import squall.api.JobSpec;
 import squall.api.JobsGrpc;
 import squall.api.ListJobsRequest;
+import squall.api.ListStragglersReply;
+import squall.api.ListStragglersRequest;
 import squall.api.ListTeamsRequest;
 import squall.api.OpenFileRequest;
 import squall.api.Pool;
@@ -300,6 +302,14 @@ public final class SquallClient implements AutoCloseable {
     ActRequest.Builder request =
         ActRequest.newBuilder().setVerb(Verb.VERB_WAIVE).setSelector(selector).setReason(reason);
     return call(JobsGrpc.getActMethod(), request.build()).getChanged();
+  }
+
+  /**
+   * Up to so many of a sweep's running jobs that are far past their expected times, worst first.
+   */
+  public ListStragglersReply stragglers(String sweep, int limit) {
+    var request = ListStragglersRequest.newBuilder().setId(sweep).setLimit(limit);
+    return call(JobsGrpc.getListStragglersMethod(), request.build());
   }
 
   /**

@@ -149,6 +149,18 @@ const ACTIONS = [
     send: act("Released"),
   },
   {
+    name: "Requeue",
+    select: withoutReruns,
+    option: { field: "elsewhere", label: "Run them on other machines" },
+    async look(selector) {
+      const reach = await preview("VERB_REQUEUE", selector);
+      const effect =
+        "These running jobs save if they can, and go to the head of their line. Work that they have not saved is lost. It uses no retry.";
+      return { ...reach, effect: [effect, ...(await unfinishedReruns(selector))] };
+    },
+    send: act("Requeued"),
+  },
+  {
     name: "Fail",
     select: withoutReruns,
     needsReason: true,

@@ -18,6 +18,10 @@ export function confirmation(action, selector, queue, beside) {
   const outcome = element("output.stack");
   const reason = Object.assign(textField("reason", "Known bug 4711"), { required: true });
   const fields = action.needsReason ? element("label", muted("Reason"), reason) : element("div");
+  const option = Object.assign(document.createElement("input"), { type: "checkbox" });
+  if (action.option) {
+    fields.append(element("label.row", option, action.option.label));
+  }
   const agree = Object.assign(document.createElement("button"), { textContent: action.name });
   const back = Object.assign(element("button", "Close"), { type: "button", autofocus: true });
   const form = element("form.stack", question, element("code", describe(selector)), effect);
@@ -44,7 +48,13 @@ export function confirmation(action, selector, queue, beside) {
     if (!shown) {
       return ask();
     }
-    const request = { ...shown.request, key, ...(action.needsReason && { reason: reason.value }) };
+    const chosen = action.option && { [action.option.field]: option.checked };
+    const request = {
+      ...shown.request,
+      ...chosen,
+      key,
+      ...(action.needsReason && { reason: reason.value }),
+    };
     fill(outcome, element("p", ...(await action.send(request, shown.jobs))));
     for (const spent of [question, effect, fields, agree]) {
       spent.remove();

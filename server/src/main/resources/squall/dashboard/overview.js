@@ -126,6 +126,17 @@ function serverTable(cluster) {
   });
 }
 
+/** @param {Fleet} fleet */
+function slow({ slowMachines: names = [] }) {
+  const listed = names.slice(0, 5).join(", ") + (names.length > 5 ? " and others" : "");
+  const verb = names.length === 1 ? "is" : "are";
+  return names.length
+    ? [
+        `${counted(names.length, "machine")} ${verb} far slower than the rest: ${listed}. Jobs that would be late there run elsewhere.`,
+      ]
+    : [];
+}
+
 /** @param {Fleet} fleet @param {HTMLElement} slot @param {HTMLElement} problems */
 function showFleet(fleet, slot, problems) {
   const quarantined = (fleet.machines ?? [])
@@ -141,6 +152,7 @@ function showFleet(fleet, slot, problems) {
       ...(fleet.braked ? ["The brake is on: no job starts."] : []),
       ...(draining ? [drained] : []),
       ...quarantined,
+      ...slow(fleet),
     ]),
   );
   const labels = Object.entries(fleet.byLabel ?? {}).sort(([a], [b]) => a.localeCompare(b));

@@ -19,6 +19,7 @@ import { Failures } from "./failures.js";
 import { commandLine, cost, count, counted, duration, number, time } from "./format.js";
 import { took } from "./job.js";
 import { jobsAddress, judged, outlook, progress, standing } from "./outlook.js";
+import { stragglersCard } from "./stragglers.js";
 
 /** @import { Choices } from "./controls.js" */
 /** @import { Counts, Job, Numeric, Page, Spread, Sweep } from "./types.js" */
@@ -28,12 +29,14 @@ export function sweepPage(id, choices) {
   const [summary, oldest, usage] = [element("div.stack"), element("div"), element("div")];
   const actions = actionBar();
   const failures = new Failures(id, choices);
+  const stragglers = stragglersCard();
   const { promise: described, resolve: onDescribed } = Promise.withResolvers();
   const longest = { selector: { id }, oldestRunning: true, pageSize: 8 };
   return {
     elements: [
       summary,
       actions.element,
+      stragglers.element,
       failures.element,
       element(
         "div.columns",
@@ -50,11 +53,13 @@ export function sweepPage(id, choices) {
           fill(summary, ...describe(sweep));
           fill(usage, usageTable(sweep), slowest(sweep));
           failures.count(sweep);
+          stragglers.follow(sweep);
           actions.offer(sweep.job?.queue, { id, withReruns: Boolean(sweep.withReruns) }, { id });
           onDescribed(undefined);
         },
       ],
       [500, () => described.then(failures.update)],
+      [5000, () => described.then(stragglers.update)],
       [5000, async () => fill(oldest, oldestTable(await call("query/list", longest)))],
     ],
   };

@@ -95,7 +95,9 @@ function usageTable({ rows = [], fromMs, idleCost }, by) {
     }),
     element(
       "p",
-      muted(`Every attempt since ${time(fromMs, "short")}, lost and running ones too.${idle}${some}`),
+      muted(
+        `Every attempt since ${time(fromMs, "short")}, lost and running ones too.${idle}${some}`,
+      ),
     ),
   ];
 }

@@ -194,6 +194,12 @@ export interface Fleet {
   byVersion?: Record<string, number>;
   braked?: boolean;
   machines?: { hello?: { worker?: string }; status?: { quarantine?: string } }[];
+  slowMachines?: string[];
+}
+
+export interface Straggler extends Numbers<"runningSeconds" | "expectedSeconds"> {
+  id: string;
+  machine?: string;
 }
 
 export interface Server extends Numbers<"replicas" | "leaders" | "workers" | "freeDiskBytes"> {
@@ -245,6 +251,8 @@ export interface Action {
   select: (selector: Selector) => Selector | undefined;
   look: (selector: Selector, queue: string) => Promise<Reach>;
   needsReason?: boolean;
+  /** A flag of its request that the viewer may set. */
+  option?: { field: string; label: string };
   /** Takes the number of jobs that was shown too, and says what was done. */
   send: (request: Reach["request"], shown: number) => Promise<(Node | string)[]>;
 }

@@ -22,6 +22,7 @@ import squall.simulation.fault.Fault;
  * @param mishapChance that a client's call or its answer is lost or late
  * @param lastingFault after the storm, more jobs must end while one server stays broken
  * @param brokenMachine one more worker fails every job of the campaign
+ * @param moves one more worker measures that it is starved, and a user requeues running jobs
  */
 record Plan(
     Setup setup,
@@ -42,7 +43,8 @@ record Plan(
     boolean teams,
     boolean backups,
     boolean pipelines,
-    boolean files) {
+    boolean files,
+    boolean moves) {
   /** They take many minutes of simulated time. */
   private static final int FILES_ONE_IN = 8;
 
@@ -89,7 +91,8 @@ record Plan(
         setup.backlogLimit() == 0 && random.nextInt(4) == 0,
         setup.backlogLimit() == 0
             && setup.hasRoomForManyLanes()
-            && random.nextInt(FILES_ONE_IN) == 0);
+            && random.nextInt(FILES_ONE_IN) == 0,
+        random.nextInt(4) == 0);
   }
 
   private static Setup setup(RandomGenerator random) {

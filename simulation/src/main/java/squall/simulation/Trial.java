@@ -262,6 +262,10 @@ final class Trial {
                   new Fate(
                       failMs, 127, lease.getSpec().getRetries() > 0 && lease.getIndex() % 2 == 0));
     }
+    if (plan.moves()) {
+      workers.add(new SimWorker(stage, simulation.servers(), stage.between(2, 8)));
+      workers.getLast().measureStarvation(stage.between(3, 20));
+    }
     for (int i = 0; i < plan.unrulyWorkers(); i++) {
       unruly.add(new UnrulyWorker(stage, simulation.servers(), plan.mishapChance()));
     }
@@ -285,6 +289,9 @@ final class Trial {
     }
     if (plan.following()) {
       campaign.addWebhook();
+    }
+    if (plan.moves()) {
+      stage.repeat(3 * plan.submitGapMs(), storming, steerer::requeueAny);
     }
     if (plan.floods()) {
       Flooder flooder = new Flooder(stage, simulation.servers(), simulation.submitter());

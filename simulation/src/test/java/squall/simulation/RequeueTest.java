@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.grpc.Status;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import squall.api.ActReply;
 import squall.api.ActRequest;
@@ -17,6 +19,7 @@ import squall.api.Selector;
 import squall.api.SubmitSweepRequest;
 import squall.api.Verb;
 import squall.platform.sim.Host.Crash;
+import squall.simulation.client.Fate;
 import squall.simulation.client.Script;
 import squall.simulation.client.SimWorker;
 import squall.simulation.cluster.Reply;
@@ -104,6 +107,59 @@ final class RequeueTest {
     assertThat(leases)
         .map(it -> lab.job(it.getJobId()).getState())
         .containsExactly(JobState.JOB_STATE_FAILED, JobState.JOB_STATE_CANCELLED);
+  }
+
+  @Test
+  void aJobThatIsSentElsewhereWaitsForAnotherMachineAndThenComesFirst() {
+    SimWorker other = lab.worker(1);
+    lab.submitSweep(1, Script.lasting(90_000));
+    lab.sim.await("a start", () -> other.running() == 1);
+    SimWorker first = lab.worker(1);
+    String sweep = lab.submitSweep(12, Script.lasting(20_000)).sweep();
+    lab.sim.await("a start", () -> first.running() == 1);
+
+    requeue(sweep + ":1", true);
+    lab.finish();
+
+    assertThat(first.started()).map(Lease::getIndex).containsOnlyOnce(1);
+    assertThat(other.started().get(1).getJobId()).isEqualTo(sweep + ":1");
+  }
+
+  @Test
+  void itReturnsIfNoOtherMachineCouldRunIt() {
+    lab.worker(4);
+    lab.worker(1);
+    String id = start(SAVING, it -> it.getJobBuilder().setSlots(2));
+
+    requeue(id, true);
+
+    assertThat(lab.msUntil(() -> lab.truth.job(id).getEpoch() == 2)).isLessThan(5_000);
+  }
+
+  @Test
+  void aSecondRunThatIsRequeuedForgetsNoFailure() {
+    List<SimWorker> workers = lab.workers(2, 8);
+    workers.forEach(
+        it ->
+            it.decideFates(
+                lease ->
+                    new Fate(lease.getSecondRun() ? 20_000 : 100, lease.getSecondRun() ? 0 : 1)));
+    String sweep = lab.submitSweep(6, Lab.ENDLESS).sweep();
+    Supplier<Stream<Lease>> secondRuns =
+        () -> workers.stream().flatMap(it -> it.started().stream()).filter(Lease::getSecondRun);
+    lab.sim.await("a second run", () -> secondRuns.get().anyMatch(lab::isLive));
+    String id = secondRuns.get().filter(lab::isLive).findFirst().orElseThrow().getJobId();
+
+    assertThat(requeue(sweep, true).value().getChanged()).isPositive();
+    lab.sim.runFor(300_000);
+
+    Job job = lab.job(id);
+    assertThat(job.getAttemptsList()).anyMatch(it -> it.getDetail().endsWith("requeued it"));
+    assertThat(
+            job.getState() == JobState.JOB_STATE_FAILED
+                || job.getFlaky()
+                || job.getAttempts(0).getErased())
+        .isTrue();
   }
 
   @Test

@@ -40,6 +40,8 @@ final class SeedsTest {
             "sweeps with settings by row",
             "inputs from deleted sweeps",
             "objects collected",
+            "jobs moved",
+            "jobs requeued by a user",
             "large settings",
             "leases that ran out",
             "reboots just before a lasting fault",

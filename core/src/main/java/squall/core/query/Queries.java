@@ -41,6 +41,7 @@ public final class Queries {
       case COUNT -> count(query.getCount());
       case SELECT -> new IndexScan(state, rowFilters, query.getSelect());
       case PREVIEW -> new PreviewScan(state, rowFilters, query.getPreview());
+      case STRAGGLERS -> new StragglersRead(state, query.getStragglers());
       case MARKS -> new MarkScan(state, rowFilters, query.getMarks());
       case OLDEST -> new OldestScan(state, rowFilters, query.getOldest());
       case FOLLOW -> new CompletionLogRead(state, rowFilters, query.getFollow());

@@ -38,6 +38,7 @@ public record Report(
     Spread firstJobMs,
     Spread filledMs,
     LostWork lostWorkS,
+    Moves moves,
     Tail tail,
     Map<String, Source> sources,
     Map<String, Double> queueShares,
@@ -103,6 +104,14 @@ public record Report(
 
   /** The work that each interrupted job lost. */
   public record LostWork(long interrupted, Spread handedBack, Spread leaseLost) {}
+
+  /**
+   * The jobs that were moved off machines which were taken to be slow.
+   *
+   * @param needless those whose machines were not
+   * @param lostSlotS the slot time of their work that no checkpoint kept
+   */
+  public record Moves(long jobs, long needless, double lostSlotS) {}
 
   /** The end of a campaign: from the moment that no job waits any more, to the last result. */
   public record Tail(@Nullable Double queueEmptyS, @Nullable Double machineHours) {}

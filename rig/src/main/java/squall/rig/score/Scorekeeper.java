@@ -51,6 +51,7 @@ public final class Scorekeeper implements Findings {
   private final Samples lostHandedBack = new Samples();
   private final Samples lostWithLease = new Samples();
   private final Multiset<Mark> marks = EnumMultiset.create(Mark.class);
+  private Report.Moves moves = new Report.Moves(0, 0, 0);
   private long records;
   private long attempts;
   private long resumed;
@@ -188,6 +189,15 @@ public final class Scorekeeper implements Findings {
   }
 
   @Override
+  public void moved(long lostSlotMs, boolean wasSlow) {
+    moves =
+        new Report.Moves(
+            moves.jobs() + 1,
+            moves.needless() + (wasSlow ? 0 : 1),
+            moves.lostSlotS() + lostSlotMs / 1000.0);
+  }
+
+  @Override
   public void interrupted(long atMs, long lostWorkMs, boolean handedBack) {
     interrupted += isWarm(atMs) ? 1 : 0;
     sampleIfWarm(handedBack ? lostHandedBack : lostWithLease, atMs, lostWorkMs);
@@ -317,6 +327,7 @@ public final class Scorekeeper implements Findings {
         firstJobs.inMs(),
         fills.inMs(),
         new Report.LostWork(interrupted, lostHandedBack.inSeconds(), lostWithLease.inSeconds()),
+        moves,
         unfinished() > 0
             ? new Report.Tail(null, null)
             : new Report.Tail(lastStartMs / 1000.0, drawn.machineHours(lastStartMs, lastResultMs)),

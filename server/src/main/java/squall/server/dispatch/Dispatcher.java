@@ -87,6 +87,7 @@ public final class Dispatcher {
 
   private Runnable beforeGrants = () -> {};
   private Gate gate = (_, leases, pass) -> pass.accept(leases);
+  private OtherMachines others = OtherMachines.NONE;
   private boolean roundQueued;
   private boolean held;
   private long jobsInFlight;
@@ -151,6 +152,7 @@ public final class Dispatcher {
   public void open(Pull pull, long untilMs) {
     pull.openUntilMs = untilMs;
     pull.store = store;
+    pull.setOtherMachines(others);
     revisit(pull);
   }
 
@@ -174,6 +176,10 @@ public final class Dispatcher {
   /** The machines at all servers, by the last census. */
   public void setFleetSize(LongSupplier machines) {
     fleetSize = machines;
+  }
+
+  public void setOtherMachines(OtherMachines machines) {
+    others = machines;
   }
 
   public void afterGrants(Gate gate) {
@@ -384,6 +390,7 @@ public final class Dispatcher {
             .setWorker(pull.machine.getWorker())
             .setHolder(pull.secret)
             .setSlotPrice(Prices.ofSlot(pull.machine))
+            .setProbes(pull.takeProbes(lane, jobs))
             .build();
     partitions.send(
         lane.partition(),

@@ -7,6 +7,7 @@ import squall.api.Limits;
 import squall.api.WorkerStatus;
 import squall.core.model.BatchIds;
 import squall.core.model.MachineIds;
+import squall.core.proto.Avoidance;
 import squall.core.proto.Placement;
 import squall.core.proto.Shape;
 import squall.server.board.Line;
@@ -38,6 +39,10 @@ final class Eligibility implements Predicate<Line> {
   private List<String> barredSweeps = List.of();
   private List<String> barredQueues = List.of();
   private long heardMs;
+  OtherMachines others = OtherMachines.NONE;
+
+  /** By how much the machine is slow, or 0. */
+  int slowFactor;
 
   Eligibility(Hello machine, boolean oneOff) {
     name = machine.getWorker();
@@ -91,12 +96,22 @@ final class Eligibility implements Predicate<Line> {
             || (isAmong(shape.getPlacement()) && !isKeptFrom(shape.getPlacement())))
         && !leavesToOthers(line)
         && !hasBarred(line)
-        && !(inDoubt && defers(line));
+        && !(inDoubt && defers(line))
+        && !(slowFactor > 0 && wouldDelay(line));
   }
 
-  /** The last attempt of these jobs went wrong here. */
+  /** The last attempt of these jobs went wrong here, or a user has sent them elsewhere. */
   private boolean leavesToOthers(Line line) {
-    return line.awaitsOthers() && line.key().getShape().getAvoids().getWorker().equals(name);
+    Avoidance avoids = line.key().getShape().getAvoids();
+    return (line.awaitsOthers() || avoids.getFirm())
+        && avoids.getWorker().equals(name)
+        && (line.awaitsOthers() || others.couldRun(line));
+  }
+
+  /** To record a verdict takes no time. */
+  private boolean wouldDelay(Line line) {
+    return !line.key().getShape().getPlacement().getRecords()
+        && others.wouldBeSooner(line, slowFactor);
   }
 
   private boolean hasBarred(Line line) {

@@ -18,6 +18,7 @@ import squall.api.WorkerStatus;
 import squall.core.model.Shapes;
 import squall.core.proto.Shape;
 import squall.server.board.Fit;
+import squall.server.board.LaneView;
 import squall.server.board.Line;
 import squall.server.board.Line.Rank;
 import squall.server.board.PlacementKeys;
@@ -75,6 +76,7 @@ public final class Pull {
 
   private long memoryMib;
   private long suspects;
+  private int probes;
   private final Map<String, Long> resources = new HashMap<>(0);
   Set<String> failedSetups = Set.of();
 
@@ -160,6 +162,28 @@ public final class Pull {
   /** Takes in what its worker says of its own failures. */
   public void hear(WorkerStatus status, long nowMs) {
     eligibility.hear(status, nowMs);
+  }
+
+  /**
+   * Takes in what its speed reports show.
+   *
+   * @param slowFactor as in {@link squall.api.Slowness}
+   * @param probes how many of a sweep's shortest jobs it is to be given, to show its speed
+   */
+  public void setSpeed(int slowFactor, int probes) {
+    eligibility.slowFactor = slowFactor;
+    this.probes = probes;
+  }
+
+  void setOtherMachines(OtherMachines others) {
+    eligibility.others = others;
+  }
+
+  /** How many of these jobs are to be probes. Only a sweep with estimates has any. */
+  int takeProbes(LaneView lane, int jobs) {
+    int taken = lane.length() == 0 ? 0 : Math.min(probes, jobs);
+    probes -= taken;
+    return taken;
   }
 
   public List<String> barredSweeps() {

@@ -107,6 +107,13 @@ public final class FleetsService extends FleetsGrpc.FleetsImplBase {
         new Historian(parts, sessions, machines.growth(), new Balancer(parts, sessions)::review);
     usage = new UsageReports(parts, historian.fleetCost());
     sessions.dispatcher().setFleetSize(() -> historian.latest().getMachines());
+    Prospects prospects =
+        new Prospects(
+            parts,
+            sessions,
+            () -> Math.max(0, historian.latest().getSlots() - historian.latest().getBusySlots()));
+    sessions.dispatcher().setOtherMachines(prospects);
+    sessions.onSpeedReport(new SlowMachines(parts, sessions, prospects)::hear);
   }
 
   /** The whole cluster as of a few seconds ago. Any thread may ask. */

@@ -28,6 +28,8 @@ public final class Headcount {
   private static final Comparator<Machine> NEEDS_ATTENTION_FIRST =
       comparing((Machine machine) -> machine.getStatus().getQuarantine().isEmpty())
           .thenComparing(machine -> !machine.getStatus().getInDoubt())
+          .thenComparing(machine -> !machine.getSlowness().getSure())
+          .thenComparing(machine -> !machine.hasSlowness())
           .thenComparing(machine -> machine.getStatus().getFailedSetupsCount() == 0)
           .thenComparing(machine -> !machine.getDraining())
           .thenComparing(machine -> machine.getHello().getWorker());
@@ -58,6 +60,11 @@ public final class Headcount {
     return fleet(total.build(), byLabel, machines, request)
         .putAllByVersion(commonest(byVersion))
         .setLateMachines(sessions.countLate())
+        .addAllSlowMachines(
+            firstNames(
+                chosen.stream()
+                    .filter(it -> it.speed().finding().slowness().getSure())
+                    .map(it -> it.hello().getWorker())))
         .setUnaccounted(sessions.mayMiss(hello -> matches(hello, request.getLabelsMap())))
         .build();
   }
@@ -80,7 +87,13 @@ public final class Headcount {
     return fleet(total.build(), byLabel, machines, request)
         .putAllByVersion(commonest(byVersion))
         .setLateMachines(parts.stream().mapToInt(Fleet::getLateMachines).sum())
+        .addAllSlowMachines(
+            firstNames(parts.stream().flatMap(it -> it.getSlowMachinesList().stream())))
         .setUnaccounted(parts.stream().anyMatch(Fleet::getUnaccounted));
+  }
+
+  private static List<String> firstNames(Stream<String> names) {
+    return names.sorted().distinct().limit(MAX_MACHINES).toList();
   }
 
   private static Map<String, Integer> commonest(Map<String, Integer> machines) {
@@ -133,7 +146,11 @@ public final class Headcount {
   }
 
   private static Machine machine(String server, Session session) {
-    return Machine.newBuilder()
+    Machine.Builder machine = Machine.newBuilder();
+    if (session.speed().finding().isSlow()) {
+      machine.setSlowness(session.speed().finding().slowness());
+    }
+    return machine
         .setHello(session.hello())
         .setStatus(session.status())
         .setServer(server)

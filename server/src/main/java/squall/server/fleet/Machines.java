@@ -1,8 +1,10 @@
 package squall.server.fleet;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import squall.api.FitReply;
+import squall.api.Machine;
 import squall.api.Tail;
 import squall.core.proto.Shape;
 import squall.server.proto.TailRequest;
@@ -25,6 +27,11 @@ public interface Machines {
   default CompletableFuture<Optional<Tail>> tail(String worker, String jobId) {
     return ask(TailRequest.newBuilder().setWorker(worker).setJobId(jobId).build());
   }
+
+  /**
+   * The slow machines and those that are suspected of it: the one with that name, or with "" a few.
+   */
+  CompletableFuture<List<Machine>> slow(String name);
 
   FleetGrowth growth();
 }

@@ -3,6 +3,7 @@ package squall.server.fleet;
 import static java.util.stream.Collectors.joining;
 
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -12,7 +13,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import squall.api.CountedThings;
 import squall.api.FitReply;
+import squall.api.Fleet;
 import squall.api.Limits;
+import squall.api.Machine;
 import squall.api.SetupFailure;
 import squall.api.Tail;
 import squall.api.WorkerStatus;
@@ -25,6 +28,7 @@ import squall.server.lease.Session;
 import squall.server.lease.Sessions;
 import squall.server.lease.Tails;
 import squall.server.proto.FitCount;
+import squall.server.proto.SlowQuestion;
 import squall.server.proto.TailRequest;
 
 /** Answers questions about machines by asking every server about its own. */
@@ -32,13 +36,18 @@ public final class SurveyedMachines implements Machines {
   /** The last line of the output says whether by its image or by its setup script. */
   private static final String SETUP_FAILED = "failed to prepare for it: ";
 
+  private static final int SLOW_NAMED = 5;
+
   private final Sessions sessions;
+  private final Survey<SlowQuestion, Fleet> slowOnes;
   private final FleetGrowth growth = new FleetGrowth();
   private final Survey<Shape, FitCount> fits;
   private final Survey<TailRequest, Tail> tails;
 
   public SurveyedMachines(FrontParts parts, Sessions sessions) {
     this.sessions = sessions;
+    Recent<SlowQuestion, Fleet> recentSlow = new Recent<>(parts.loop(), sessions, this::findSlow);
+    slowOnes = new Survey<>(parts, "slow", SlowQuestion.parser(), Fleet.parser(), recentSlow);
     Recent<Shape, FitCount> recentFits = new Recent<>(parts.loop(), sessions, this::countFits);
     fits = new Survey<>(parts, "fit", Shape.parser(), FitCount.parser(), recentFits);
     tails = new Survey<>(parts, "tail", TailRequest.parser(), Tail.parser(), this::askWorkers);
@@ -83,6 +92,38 @@ public final class SurveyedMachines implements Machines {
   @Override
   public CompletableFuture<Optional<Tail>> ask(TailRequest request) {
     return tails.askUntil(request, tail -> !tail.getAbsent());
+  }
+
+  @Override
+  public CompletableFuture<List<Machine>> slow(String name) {
+    return slowOnes
+        .ask(SlowQuestion.newBuilder().setMachine(name).build())
+        .thenApply(
+            results ->
+                results.answers().values().stream()
+                    .flatMap(part -> part.getMachinesList().stream())
+                    .limit(SLOW_NAMED)
+                    .toList());
+  }
+
+  private Fleet findSlow(SlowQuestion question) {
+    Fleet.Builder found = Fleet.newBuilder();
+    sessions
+        .alive()
+        .filter(it -> it.speed().finding().isSlow())
+        .filter(
+            it ->
+                question.getMachine().isEmpty()
+                    || question.getMachine().equals(it.hello().getWorker()))
+        .limit(SLOW_NAMED)
+        .forEach(
+            it ->
+                found
+                    .addMachinesBuilder()
+                    .setHello(it.hello())
+                    .setStatus(it.status())
+                    .setSlowness(it.speed().finding().slowness()));
+    return found.build();
   }
 
   @Override

@@ -27,6 +27,8 @@ import squall.api.ListActionsReply;
 import squall.api.ListActionsRequest;
 import squall.api.ListJobsReply;
 import squall.api.ListJobsRequest;
+import squall.api.ListStragglersReply;
+import squall.api.ListStragglersRequest;
 import squall.api.ListSweepsReply;
 import squall.api.ListSweepsRequest;
 import squall.api.LogsReply;
@@ -68,6 +70,7 @@ import squall.server.jobs.read.HiddenValues;
 import squall.server.jobs.read.JobReads;
 import squall.server.jobs.read.Listing;
 import squall.server.jobs.read.Privacy;
+import squall.server.jobs.read.StragglerListing;
 import squall.server.jobs.read.SweepListing;
 import squall.server.jobs.read.SweepReads;
 import squall.server.jobs.submit.ScriptChecks;
@@ -88,6 +91,7 @@ public final class JobsService extends JobsGrpc.JobsImplBase {
   private final JobReads jobs;
   private final SweepReads sweeps;
   private final SweepListing sweepListing;
+  private final StragglerListing stragglers;
   private final Listing listing;
   private final Counting counting;
   private final Following following;
@@ -109,6 +113,7 @@ public final class JobsService extends JobsGrpc.JobsImplBase {
     submissions = new SubmitCalls(parts, finder, relay);
     jobs = new JobReads(finder, machines);
     sweeps = new SweepReads(loop, finder, obstacles);
+    stragglers = new StragglerListing(finder);
     sweepListing = new SweepListing(loop, finder, sweeps);
     counting = new Counting(loop, finder);
     new WebhookRelay(parts, new Deliveries(parts, finder, sweeps, counting, poster)).start();
@@ -218,6 +223,12 @@ public final class JobsService extends JobsGrpc.JobsImplBase {
   @Override
   public void getSweep(GetSweepRequest request, StreamObserver<Sweep> caller) {
     answerWithJobs(caller, () -> sweeps.get(request));
+  }
+
+  @Override
+  public void listStragglers(
+      ListStragglersRequest request, StreamObserver<ListStragglersReply> caller) {
+    answer(caller, () -> stragglers.list(request));
   }
 
   @Override

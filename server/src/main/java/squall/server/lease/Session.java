@@ -18,6 +18,7 @@ import squall.api.Order;
 import squall.api.Renewal;
 import squall.api.ServerMessage;
 import squall.api.SetupFailure;
+import squall.api.SpeedAdvice;
 import squall.api.WorkerMessage;
 import squall.api.WorkerStatus;
 import squall.core.model.FlatLeases;
@@ -26,6 +27,7 @@ import squall.server.call.Calls;
 import squall.server.call.Refusal;
 import squall.server.dispatch.Pull;
 import squall.server.jobs.input.Checks;
+import squall.server.speed.MachineSpeed;
 
 /**
  * One worker's stream at this server. It holds the worker's pull and what it last said of itself,
@@ -40,6 +42,7 @@ public final class Session implements Pull.Taker, Credits.Asker {
   private final Sessions sessions;
   private final Hello hello;
   private final Pull pull;
+  private final MachineSpeed speed = new MachineSpeed();
 
   long id;
   long heardMs;
@@ -49,6 +52,7 @@ public final class Session implements Pull.Taker, Credits.Asker {
 
   private int renewEveryMs;
   private int gatherMs;
+  private int speedEveryMs;
   private int inquiries;
   private long storeWhereabouts;
   private WorkerStatus status = WorkerStatus.getDefaultInstance();
@@ -111,6 +115,9 @@ public final class Session implements Pull.Taker, Credits.Asker {
     if (message.hasStatus()) {
       hear(message.getStatus());
     }
+    if (message.hasSpeed()) {
+      sessions.speedReports.accept(this, message.getSpeed());
+    }
     if (message.hasOffer()) {
       hear(message.getOffer());
     }
@@ -154,6 +161,9 @@ public final class Session implements Pull.Taker, Credits.Asker {
     offering = !now.getClosed();
     owesQuiet = now.getClosed();
     if (offering) {
+      if (offer.getSlots() > 0) {
+        speed.onFreed(now.getSlots() - offer.getSlots(), heardMs);
+      }
       pull.addRoom(
           now.getSlots() - offer.getSlots(),
           now.getMemoryMib() - offer.getMemoryMib(),
@@ -217,14 +227,18 @@ public final class Session implements Pull.Taker, Credits.Asker {
   }
 
   private void tellPace() {
-    if (sessions.renewEveryMs() != renewEveryMs || sessions.gatherMs() != gatherMs) {
+    if (sessions.renewEveryMs() != renewEveryMs
+        || sessions.gatherMs() != gatherMs
+        || sessions.speedEveryMs() != speedEveryMs) {
       boolean renewEveryChanged = sessions.renewEveryMs() != renewEveryMs;
       renewEveryMs = sessions.renewEveryMs();
       gatherMs = sessions.gatherMs();
+      speedEveryMs = sessions.speedEveryMs();
       answers.gatherMs = sessions.answersGatherMs();
       (renewEveryChanged ? answers.soon() : answers.next())
           .setRenewEveryMs(renewEveryMs)
-          .setGatherMs(gatherMs);
+          .setGatherMs(gatherMs)
+          .setSpeedEveryMs(speedEveryMs);
     }
   }
 
@@ -302,6 +316,19 @@ public final class Session implements Pull.Taker, Credits.Asker {
     }
   }
 
+  /**
+   * Advice that shares a message with earlier advice replaces its slowness, and adds to its moves.
+   */
+  public void advise(SpeedAdvice advice) {
+    if (!closed) {
+      answers
+          .soon()
+          .getSpeedAdviceBuilder()
+          .setSlowness(advice.getSlowness())
+          .addAllMoves(advice.getMovesList());
+    }
+  }
+
   public void order(MakeWay order) {
     answers.soon().addMakeWay(order);
   }
@@ -362,6 +389,10 @@ public final class Session implements Pull.Taker, Credits.Asker {
         .setBusySlots(sum.getBusySlots() + busySlots)
         .setQuarantined(sum.getQuarantined() + (quarantined ? 1 : 0))
         .setDraining(sum.getDraining() + (isDraining() ? 1 : 0));
+  }
+
+  public MachineSpeed speed() {
+    return speed;
   }
 
   public Pull pull() {

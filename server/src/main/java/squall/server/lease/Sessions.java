@@ -12,6 +12,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -21,6 +22,7 @@ import squall.api.Finding;
 import squall.api.Hello;
 import squall.api.Inquiry;
 import squall.api.Order;
+import squall.api.SpeedReport;
 import squall.core.model.EncodedLeases;
 import squall.core.model.MachineIds;
 import squall.platform.Loop;
@@ -54,6 +56,7 @@ public final class Sessions {
    */
   private static final int LONGEST_DELAY_MS = 20_000;
 
+  private static final int SLOTS_TOLD_IN_MS = 5;
   private static final int SWEEP_MS = 1_000;
 
   /** When a zone goes, its servers' workers need the places that its machines still hold here. */
@@ -87,6 +90,8 @@ public final class Sessions {
 
   BiFunction<Session, Inquiry, CompletableFuture<Finding>> inquiries =
       (_, _) -> new CompletableFuture<>();
+
+  BiConsumer<Session, SpeedReport> speedReports = (_, _) -> {};
 
   /** The single calls that wait for jobs. */
   final Set<Acquisition> acquisitions = new LinkedHashSet<>();
@@ -143,6 +148,10 @@ public final class Sessions {
   /** Is shown each session before it can be given any job. */
   public void onJoin(Consumer<Session> listener) {
     onJoin = listener;
+  }
+
+  public void onSpeedReport(BiConsumer<Session, SpeedReport> listener) {
+    speedReports = listener;
   }
 
   public void onInquiry(BiFunction<Session, Inquiry, CompletableFuture<Finding>> answer) {
@@ -253,6 +262,13 @@ public final class Sessions {
   int gatherMs() {
     long steps = 2L * count / Math.max(1, thresholds.manyWorkers());
     return (int) Math.min(renewEveryMs(), steps * GATHER_STEP_MS);
+  }
+
+  /**
+   * How often a worker tells how its jobs get on. That costs a server the same in any large fleet.
+   */
+  public int speedEveryMs() {
+    return renewEveryMs() * Math.clamp(slots / SLOTS_TOLD_IN_MS / renewEveryMs(), 1, 1_000);
   }
 
   /** How long an answer may wait for those of other partitions. */

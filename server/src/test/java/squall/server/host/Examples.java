@@ -37,6 +37,7 @@ final class Examples {
       case "GetJob", "CancelJob", "GetLogs", "GetCheckpoint", "GetFiles", "Explain", "Release" ->
           List.of(method.equals("Release") ? "{" + HOLDER + "}" : "{'id':'$JOB'}");
       case "GetJobs" -> List.of("{'ids':['$JOB']}");
+      case "ListStragglers" -> List.of("{'id':'$SWEEP'}");
       case "GetSweep" -> List.of("{'id':'$SWEEP','detail':true}");
       case "Count" -> List.of("{'id':'$SWEEP'}", "{'where':{'state':'failed'}}");
       case "ListJobs", "Follow", "Failures", "ListActions" ->

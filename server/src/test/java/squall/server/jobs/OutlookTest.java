@@ -8,16 +8,20 @@ import static squall.server.jobs.Desk.job;
 import static squall.server.jobs.Desk.queue;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import squall.api.Lease;
+import squall.api.ListStragglersReply;
+import squall.api.ListStragglersRequest;
 import squall.api.ListSweepsRequest;
 import squall.api.Pace;
 import squall.api.RenewRequest;
 import squall.api.RowSet;
 import squall.api.SetFleetRequest;
 import squall.api.StageRowsRequest;
+import squall.api.Straggler;
 import squall.api.SubmitSweepRequest;
 import squall.api.Sweep;
 import squall.api.SweepOptions;
@@ -73,9 +77,39 @@ final class OutlookTest {
     assertThat(read.getOutlook().getStragglers()).isEqualTo(1);
     assertThat(read.getOutlook().getWorstStraggler()).isEqualTo(hung.getFirst().getJobId());
     assertThat(late()).containsExactly(sweep);
+    assertThat(stragglers(sweep, 0).getJobsList())
+        .singleElement()
+        .matches(it -> it.getId().equals(hung.getFirst().getJobId()) && !it.getMachine().isEmpty());
 
     desk.end(hung, _ -> "");
     assertThat(desk.sweep(sweep).getOutlook().getStragglers()).isZero();
+  }
+
+  @Test
+  void stragglersOfAllPartitionsAreListedWorstFirstAndPutOffTheForecast() {
+    String sweep =
+        desk.submit(
+            estimated(
+                IntStream.rangeClosed(1, 1_100)
+                    .mapToObj(it -> it % 100 == 0 ? it / 100 + "s" : "1h")
+                    .toList()));
+    List<Lease> leases = desk.lease(1_100);
+    desk.end(leases.stream().filter(it -> it.getIndex() % 100 != 0).toList(), _ -> "");
+
+    keep(leases.stream().filter(it -> it.getIndex() % 100 == 0).toList(), 200_000);
+
+    ListStragglersReply three = stragglers(sweep, 3);
+    assertThat(three.getTotal())
+        .isEqualTo(11)
+        .isEqualTo(desk.sweep(sweep).getOutlook().getStragglers());
+    assertThat(three.getJobsList())
+        .map(Straggler::getId)
+        .containsExactly(sweep + ":100", sweep + ":200", sweep + ":300");
+    assertThat(three.getJobs(0).getRunningSeconds()).isBetween(198.0, 203.0);
+    assertThat(desk.sweep(sweep).getForecast().getFinishMs() - nowMs())
+        .isBetween(170_000L, 200_000L);
+    Desk.assertRefused(400, () -> stragglers(sweep + ":100", 0)).contains("only a sweep");
+    Desk.assertRefused(400, () -> stragglers(sweep, -1)).contains("limit");
   }
 
   @Test
@@ -98,6 +132,12 @@ final class OutlookTest {
     times.forEach(took -> rows.addRowsBuilder().addValues(took));
     desk.call(JobsService::stageRows, rows.build());
     return array("").clearIndexes().setKey("k").setRows(set).setOptions(options);
+  }
+
+  private ListStragglersReply stragglers(String sweep, int limit) {
+    return desk.call(
+        JobsService::listStragglers,
+        ListStragglersRequest.newBuilder().setId(sweep).setLimit(limit).build());
   }
 
   private void keep(List<Lease> leases, int forMs) {

@@ -25,6 +25,7 @@ public final class VerdictRules {
         "jobs interrupted", job.getResult().getOutcome() == Outcome.OUTCOME_INTERRUPTED ? 1 : 0);
     for (Attempt attempt : job.getAttemptsList()) {
       trace.count("failures erased", attempt.getErased() ? 1 : 0);
+      checkMove(job, attempt);
       boolean failedByItself =
           (attempt.getFailedInDoubt() || attempt.getErased())
               && !broken.contains(attempt.getWorker());
@@ -46,6 +47,21 @@ public final class VerdictRules {
           "A cancel hid a failure of %s.",
           job.getId());
     }
+  }
+
+  private void checkMove(Job job, Attempt attempt) {
+    boolean requeued = attempt.getDetail().endsWith(" requeued it");
+    trace.count("jobs moved", attempt.getMoved() ? 1 : 0);
+    trace.count("jobs requeued by a user", requeued ? 1 : 0);
+    boolean harmless =
+        attempt.getOutcome() == Outcome.OUTCOME_RELEASED
+            && (!attempt.getStrike() || attempt.getShutDown())
+            && !job.getSpec().getAtMostOnce();
+    trace.require(
+        harmless || !(requeued || attempt.getMoved()),
+        Check.VERDICTS,
+        "A move or a requeue counted against %s.",
+        job.getId());
   }
 
   private static boolean hasFailed(Attempt attempt) {

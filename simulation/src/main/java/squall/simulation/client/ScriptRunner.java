@@ -24,6 +24,7 @@ import squall.worker.AttemptResult;
 import squall.worker.Runner;
 import squall.worker.Scheduler;
 import squall.worker.lease.SpentTime;
+import squall.worker.process.health.CpuMeter;
 
 /** Runs each job's {@link Script} on timers. */
 public final class ScriptRunner implements Runner {
@@ -41,6 +42,12 @@ public final class ScriptRunner implements Runner {
   private int running;
   Function<Lease, @Nullable Fate> fates = _ -> null;
   private int freeSlots;
+
+  /** By how much its jobs' steps take longer, from their next on. */
+  int slowdown = 1;
+
+  /** The share of their time that its jobs are measured to wait for CPU. */
+  double cpuWait;
 
   ScriptRunner(Scheduler scheduler, Stage stage, int slots) {
     freeSlots = slots;
@@ -94,6 +101,7 @@ public final class ScriptRunner implements Runner {
               copy.exitAsAProcess(
                   AttemptResult.exited(fate.exitCode(), output), fate.savesFirst()));
     }
+    copy.sampleCpuAfter(0);
     long timeoutMs = lease.getSpec().getTimeoutMs();
     if (timeoutMs > 0) {
       scheduler.schedule(
@@ -131,7 +139,7 @@ public final class ScriptRunner implements Runner {
 
     void work() {
       heardMs = scheduler.nowMs();
-      quietMs = progress.advance();
+      quietMs = (long) progress.advance() * slowdown;
       scheduler.schedule(
           quietMs,
           () -> {
@@ -144,6 +152,20 @@ public final class ScriptRunner implements Runner {
               work();
             }
           });
+    }
+
+    void sampleCpuAfter(long sampledMs) {
+      if (cpuWait > 0) {
+        long spanMs = CpuMeter.periodAtMs(sampledMs);
+        scheduler.schedule(
+            spanMs,
+            () -> {
+              if (!ended) {
+                events.sampledCpu(spanMs, true, spanMs * cpuWait);
+                sampleCpuAfter(sampledMs + spanMs);
+              }
+            });
+      }
     }
 
     /** It then saves when it would have anyway, if ever. */

@@ -96,6 +96,18 @@ public final class SimWorker {
     decideFates(lease -> victims.test(lease) ? failure.apply(lease) : before.apply(lease));
   }
 
+  /** From now on its jobs take so many times as long, with no other sign. */
+  public void slowDown(int factor) {
+    runner.slowdown = factor;
+  }
+
+  /**
+   * The jobs that it starts from now on are measured to get only one part in so many of their CPU.
+   */
+  public void measureStarvation(int factor) {
+    runner.cpuWait = 1 - 1.0 / factor;
+  }
+
   public SimLink link() {
     return link;
   }

@@ -106,6 +106,24 @@ public final class Steerer {
         .toList();
   }
 
+  /** Requeues the running jobs of one of the latest submissions, or of its queue. */
+  public void requeueAny() {
+    List<Receipt> all = submitter.receipts();
+    if (all.isEmpty()) {
+      return;
+    }
+    Receipt receipt = all.get(all.size() - stage.anyScale(1, all.size()));
+    // To name a job that may start only once is refused.
+    boolean byId =
+        receipt.ids().stream()
+            .limit(64)
+            .noneMatch(id -> stage.audit().truth().job(id).getSpec().getAtMostOnce());
+    act(
+        Verb.VERB_REQUEUE,
+        byId ? anyTarget(receipt) : Selector.newBuilder().setQueue(receipt.queue()).build(),
+        () -> {});
+  }
+
   public void capAnyQueue() {
     cap(stage.any(Campaign.QUEUES), stage.oneIn(5) ? 0 : stage.between(2, 6));
   }
@@ -281,6 +299,7 @@ public final class Steerer {
         OwnJobs.action(verb, target)
             .setPriority(verb == Verb.VERB_PRIORITIZE ? stage.between(-1, 2) : 0)
             .setReason(verb == Verb.VERB_WAIVE_LOSS ? "All runs are known." : "")
+            .setElsewhere(verb == Verb.VERB_REQUEUE && stage.oneIn(2))
             .setKey("act-" + ++keys)
             .build();
     String what =

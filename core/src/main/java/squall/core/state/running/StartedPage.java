@@ -33,7 +33,10 @@ final class StartedPage {
   private final long[] deadlinesMs = new long[ROWS];
   private final @Nullable Batch[] batches = new Batch[ROWS];
   private final @Nullable String[] workers = new String[ROWS];
-  private final byte[] @Nullable [] attempts = new byte[ROWS][];
+
+  /** Empty until one of its jobs has had more than one. */
+  private byte[] @Nullable [] attempts = new byte[0][];
+
   private final int[] changedFields = new int[ROWS];
 
   // A bit for each row.
@@ -84,7 +87,7 @@ final class StartedPage {
     deadlinesMs[row] = 0;
     batches[row] = null;
     workers[row] = null;
-    attempts[row] = null;
+    putAttempts(row, null);
   }
 
   Started job(int row) {
@@ -171,12 +174,21 @@ final class StartedPage {
   }
 
   byte @Nullable [] attempts(int row) {
-    return attempts[row];
+    return attempts.length == 0 ? null : attempts[row];
   }
 
   void setAttempts(int row, byte @Nullable [] encoded) {
     noteChange(row, ATTEMPTS);
-    attempts[row] = encoded;
+    putAttempts(row, encoded);
+  }
+
+  private void putAttempts(int row, byte @Nullable [] encoded) {
+    if (attempts.length == 0 && encoded != null) {
+      attempts = new byte[ROWS][];
+    }
+    if (attempts.length != 0) {
+      attempts[row] = encoded;
+    }
   }
 
   private void noteChange(int row, int field) {
@@ -234,7 +246,7 @@ final class StartedPage {
   }
 
   private int filledFields(int row) {
-    int fields = (workers[row] == null ? 0 : WORKER) | (attempts[row] == null ? 0 : ATTEMPTS);
+    int fields = (workers[row] == null ? 0 : WORKER) | (attempts(row) == null ? 0 : ATTEMPTS);
     for (int word = 0; word < Column.WORDS_IN_ROW; word++) {
       fields |= words[row * Column.WORDS_IN_ROW + word] == 0 ? 0 : FIRST_WORD << word;
     }
@@ -247,7 +259,7 @@ final class StartedPage {
       out.writeStringNoTag(worker(row));
     }
     if ((fields & ATTEMPTS) != 0) {
-      out.writeByteArrayNoTag(Objects.requireNonNullElse(attempts[row], new byte[0]));
+      out.writeByteArrayNoTag(Objects.requireNonNullElse(attempts(row), new byte[0]));
     }
     for (int left = fields / FIRST_WORD; left != 0; left &= left - 1) {
       out.writeFixed64NoTag(words[row * Column.WORDS_IN_ROW + Integer.numberOfTrailingZeros(left)]);
@@ -264,7 +276,7 @@ final class StartedPage {
     }
     if ((fields & ATTEMPTS) != 0) {
       byte[] encoded = in.readByteArray();
-      attempts[row] = encoded.length == 0 ? null : encoded;
+      putAttempts(row, encoded.length == 0 ? null : encoded);
     }
     for (int left = fields / FIRST_WORD; left != 0; left &= left - 1) {
       words[row * Column.WORDS_IN_ROW + Integer.numberOfTrailingZeros(left)] = in.readFixed64();

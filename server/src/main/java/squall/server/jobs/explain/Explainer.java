@@ -23,6 +23,7 @@ import squall.api.Ids;
 import squall.api.Job;
 import squall.api.JobSpec;
 import squall.api.Limits;
+import squall.api.Machine;
 import squall.api.Outcome;
 import squall.api.RunTime;
 import squall.core.filter.Fold;
@@ -68,7 +69,11 @@ public record Explainer(FrontParts parts, Finder finder, Obstacles obstacles) {
   private CompletableFuture<ExplainReply> job(JobId id, Job job) {
     return switch (job.getState()) {
       case JOB_STATE_RUNNING ->
-          obstacles.storeProblem(List.of(shape(job))).thenApply(store -> running(job, store));
+          obstacles
+              .storeProblem(List.of(shape(job)))
+              .thenCombine(
+                  obstacles.slowMachines(job.getAttemptsList().getLast().getWorker()),
+                  (store, slow) -> running(job, store, slow));
       case JOB_STATE_SUCCEEDED ->
           completedFuture(
               because(
@@ -116,7 +121,7 @@ public record Explainer(FrontParts parts, Finder finder, Obstacles obstacles) {
     return (key.isEmpty() || key.equals(Limits.ANY_SETUP) ? shape : shape.setSetupKey(key)).build();
   }
 
-  private static ExplainReply running(Job job, String storeProblem) {
+  private static ExplainReply running(Job job, String storeProblem, List<Machine> slow) {
     if (!storeProblem.isEmpty()) {
       return because(
           "store", storeProblem + " The job keeps its lease, and its files wait for that.");
@@ -127,6 +132,7 @@ public record Explainer(FrontParts parts, Finder finder, Obstacles obstacles) {
         "running",
         "It is not waiting: it has run on %s for at least %s."
                 .formatted(quote(attempt.getWorker()), Durations.format(Duration.ofMillis(forMs)))
+            + SlowMachineNotes.whileRunning(job, slow)
             + (job.getProvisionalFailure() ? " " + ProvisionalFailures.whileRunning(job) : "")
             + (job.getSpec().getPreempt()
                 ? " If it preempts jobs there, its command starts once they have made way."
@@ -271,7 +277,11 @@ public record Explainer(FrontParts parts, Finder finder, Obstacles obstacles) {
                     ? turn
                     : because(
                         "failing_machines",
-                        ProvisionalFailures.leftToOthers(machines) + "\n" + turn.getText()));
+                        ProvisionalFailures.leftToOthers(machines) + "\n" + turn.getText()))
+        .thenCombine(
+            obstacles.slowMachines(""),
+            (turn, slow) ->
+                because(turn.getReason(), turn.getText() + SlowMachineNotes.whileQueued(slow)));
   }
 
   /** It blames memory if a machine would have the slots for it. */

@@ -17,6 +17,7 @@ import squall.api.CountedThings;
 import squall.api.Counts;
 import squall.api.FitReply;
 import squall.api.JobSpec;
+import squall.api.Machine;
 import squall.api.RowSetting;
 import squall.core.model.BatchIds;
 import squall.core.model.Shapes;
@@ -297,6 +298,10 @@ public record Obstacles(FrontParts parts, Machines machines) {
 
   CompletableFuture<FitReply> fit(Shape shape) {
     return soon(machines.fit(shape), FitReply.getDefaultInstance());
+  }
+
+  CompletableFuture<List<Machine>> slowMachines(String name) {
+    return soon(machines.slow(name), List.of());
   }
 
   CompletableFuture<Integer> abstaining(Shape shape, String sweep, String queue) {

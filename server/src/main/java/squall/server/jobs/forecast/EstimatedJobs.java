@@ -10,6 +10,7 @@ import org.HdrHistogram.Histogram;
 import org.HdrHistogram.HistogramIterationValue;
 import squall.core.model.Codecs;
 import squall.core.model.Lengths;
+import squall.core.model.StragglerRule;
 import squall.core.proto.LengthCounts;
 
 /**
@@ -34,9 +35,13 @@ final class EstimatedJobs {
 
   /** Jobs that are alike. The age of waiting ones is 0. */
   record Cohort(double estimateMs, double ageMs, long jobs) {
-    /** For started jobs, if run times are their estimates times a factor. */
+    /**
+     * For started jobs, if run times are their estimates times a factor. A straggler's estimate
+     * says nothing any more, so it is given as long again as it has been one.
+     */
     double leftMs(double factor) {
-      return Math.max(factor * estimateMs - ageMs, OVERRUN * ageMs);
+      double overdueMs = ageMs - StragglerRule.limitFor(Math.max(1, factor) * estimateMs);
+      return Math.max(Math.max(factor * estimateMs - ageMs, OVERRUN * ageMs), overdueMs);
     }
   }
 

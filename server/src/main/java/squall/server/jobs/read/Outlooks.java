@@ -6,6 +6,7 @@ import java.util.List;
 import squall.api.Outlook;
 import squall.api.Pace;
 import squall.api.Sweep;
+import squall.core.model.BatchIds;
 import squall.core.model.JobId;
 import squall.core.proto.Part;
 import squall.server.jobs.explain.Obstacle;
@@ -73,7 +74,8 @@ final class Outlooks {
                 ? "The job %s has run far longer than expected, and may be hung.".formatted(worst)
                 : "%d jobs have run far longer than expected, and may be hung. The worst is %s."
                     .formatted(found.count(), worst))
-            + " `squall logs %s` shows its output.".formatted(worst));
+            + " `squall logs %s` shows its output, and `squall stragglers %s` the machine."
+                .formatted(worst, BatchIds.sweepText(batch)));
   }
 
   /**
