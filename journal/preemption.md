@@ -29,6 +29,17 @@ and the worker renews once before it chooses. If it then has too few victims, it
 **Grants arrive in any order.** The simulation found an urgent lease that overtook an ordinary one, saw a free slot and started. The ordinary job then overfilled the machine.
 The worker now hands that one back unstarted, which also spares a victim.
 
+**A lease is not a start.** We wrote above that there is one eviction for each job that really starts. But victims went before the job's setup ran. One job with a typo in its setup
+stopped 48 jobs on 12 slots in 150 s, since each machine tried it again once it had forgotten the failure.
+
+| Option | Verdict |
+|---|---|
+| A job that has failed to start no longer preempts | On a full fleet it would not start once it was mended. And each job of a sweep would still evict once |
+| Evict ever more rarely for it | The same, but less so |
+| **Fetch its inputs and image and run its setup while the victims still run** | Chosen. It stops nobody, and the wait is the same sum in the other order |
+
+The price is that a setup runs beyond the machine's slots and memory for a while. At a team's limit the victims must go before there is a lease, so there the second option is the only one (`FailedStarts`).
+
 ## Measured
 
 Three real workers, each on its own server, on a busy host. Times are from the submission to the command's start.

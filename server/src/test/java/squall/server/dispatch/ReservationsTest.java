@@ -9,6 +9,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import squall.api.JobRequest;
 import squall.api.JobSpec;
 import squall.api.SetTeamRequest;
 import squall.server.TestCluster;
@@ -67,6 +68,9 @@ final class ReservationsTest {
   void aWideJobIsNotTiedToAMachineWithALongJob(Room room) {
     fill(room, 6, 3, 3_000);
     String wide = submitWide(room);
+    var request = JobRequest.newBuilder().setId(wide).build();
+    assertThat(cluster.call(cluster.front(0).jobs()::explain, request).getText())
+        .doesNotContain("prioritize");
     cluster.advance(20_000);
 
     assertThat(fleet.job(wide).getState()).isNotEqualTo(JOB_STATE_QUEUED);

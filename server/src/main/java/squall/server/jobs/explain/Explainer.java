@@ -333,7 +333,10 @@ public record Explainer(FrontParts parts, Finder finder, Obstacles obstacles) {
             : " That takes turns with " + count(otherQueues, "other queue") + ".")
         + (higher == 0 ? "" : " Ahead of it: " + count(higher, "job") + " of higher priority.")
         + team(queue)
-        + " Add workers, or move it up with `squall prioritize`.";
+        + (higher + otherQueues == 0 && ownQueue <= 1
+            ? " No other job comes before it, so it starts once a machine has room. More workers"
+                + " would help."
+            : " Add workers, or move it up with `squall prioritize`.");
   }
 
   private String team(String queue) {
