@@ -422,6 +422,18 @@ public final class Node implements Cluster {
   }
 
   @Override
+  public void peek(
+      int partition, ByteString query, long timeoutMs, Executor on, Consumer<Answer> callback) {
+    checkElementIndex(partition, partitions(), "partition");
+    groups.call(partition, Request.Kind.PEEK, query, timeoutMs, via(on, callback));
+  }
+
+  @Override
+  public void setCallsComeInWaves(boolean inWaves) {
+    nodeContext.callsComeInWaves = inWaves;
+  }
+
+  @Override
   public List<String> crampedDisks(int partition) {
     Report leader = roster.leaderReport(partition);
     List<String> voters =

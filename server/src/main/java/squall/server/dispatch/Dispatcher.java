@@ -392,6 +392,9 @@ public final class Dispatcher {
             .setSlotPrice(Prices.ofSlot(pull.machine))
             .setProbes(pull.takeProbes(lane, jobs))
             .build();
+    if (line.available() <= LanePicker.SHORT_LINE) {
+      partitions.beat().hurryGrant();
+    }
     partitions.send(
         lane.partition(),
         new PartitionCommand.GrantJobs(grant, new Asked(pull, line, lane, jobs, expectedBytes)));
@@ -452,12 +455,16 @@ public final class Dispatcher {
       board.settled(lane, jobs);
       pull.grantsInFlight--;
       jobsInFlight -= jobs;
-      bytesInFlight -= expectedBytes;
-      queueRound();
       pull.occupy(line.key().getShape(), leases.size() - (long) jobs);
       if (!leases.isEmpty()) {
         handOver(leases);
       }
+      // Behind the task that sends them, or for a moment their bytes would be counted nowhere.
+      loop.execute(
+          () -> {
+            bytesInFlight -= expectedBytes;
+            queueRound();
+          });
       if (leases.size() < jobs) {
         revisit(pull);
       } else if (!pull.awaitsGrants() && !fresh.contains(pull)) {

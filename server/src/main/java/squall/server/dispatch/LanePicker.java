@@ -17,7 +17,7 @@ import squall.server.board.Line;
  */
 final class LanePicker {
   /** A line this short is served strictly by age, as someone may be watching its order. */
-  private static final int SHORT_LINE = 64;
+  static final int SHORT_LINE = 64;
 
   /** Much older means by this, and by an eighth of the age. */
   private static final int MUCH_OLDER_MS = 1_000;

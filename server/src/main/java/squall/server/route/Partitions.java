@@ -59,6 +59,7 @@ public final class Partitions {
   public Partitions(Cluster cluster, Loop loop, FrontConfig config, HintListener hints) {
     Linger beat = new Linger(loop, cluster.partitions(), config.thresholds().manyWorkers());
     this(cluster, loop, config, hints, beat, beat::at);
+    loop.execute(this::reviewBeat);
   }
 
   private Partitions(
@@ -185,6 +186,14 @@ public final class Partitions {
     return query(partition, () -> query, this::onBeat);
   }
 
+  /** A query that leaves at once, and whose answer may be out of date. */
+  public CompletableFuture<QueryReply> peek(int partition, Query query) {
+    CompletableFuture<QueryReply> reply = new CompletableFuture<>();
+    cluster.peek(
+        partition, query.toByteString(), QUERY_TIMEOUT_MS, loop, it -> take(partition, it, reply));
+    return reply;
+  }
+
   /** Makes the query when it leaves. All such queries leave together, at most once in a beat. */
   public CompletableFuture<QueryReply> query(int partition, Supplier<Query> query) {
     return query(partition, query, this::gather);
@@ -228,13 +237,17 @@ public final class Partitions {
         loop,
         answer -> {
           queries--;
-          switch (answer) {
-            case Answer.Value(var bytes) ->
-                reply.completeAsync(() -> read(partition, bytes), Runnable::run);
-            case Answer.Refused(String why) -> reply.completeExceptionally(silent(partition, why));
-            case Answer.Unknown(String why) -> reply.completeExceptionally(silent(partition, why));
-          }
+          take(partition, answer, reply);
         });
+  }
+
+  private static void take(int partition, Answer answer, CompletableFuture<QueryReply> reply) {
+    switch (answer) {
+      case Answer.Value(var bytes) ->
+          reply.completeAsync(() -> read(partition, bytes), Runnable::run);
+      case Answer.Refused(String why) -> reply.completeExceptionally(silent(partition, why));
+      case Answer.Unknown(String why) -> reply.completeExceptionally(silent(partition, why));
+    }
   }
 
   private static QueryReply read(int partition, ByteString bytes) {
@@ -248,6 +261,13 @@ public final class Partitions {
     return Refusal.Kind.UNAVAILABLE.because(
         "Partition %d did not answer (%s). Try again; `squall cluster status` may say why."
             .formatted(partition, reason));
+  }
+
+  /** Only on the front's loop. */
+  private void reviewBeat() {
+    beat.noteEntryMs(entryMs);
+    cluster.setCallsComeInWaves(beat.callsComeInWaves());
+    loop.schedule(REVIEW_MS, this::reviewBeat);
   }
 
   private void review() {

@@ -1,0 +1,51 @@
+package squall.server.route;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import squall.platform.sim.World;
+
+class LingerTest {
+  private static final int MANY_WORKERS = 500;
+
+  private final World world = new World(1);
+  private final Linger beat = new Linger(world.newLoop("front"), 12, MANY_WORKERS);
+
+  @ParameterizedTest
+  @CsvSource({"0, 0, 5", "100, 1, 5", "1000, 70, 50", "1000, 300, 10", "1000, 2000, 5"})
+  void reportsWaitOnlyWhereManySlotsRunLongJobs(int busySlots, int grantsInSecond, int waitMs) {
+    beat.noteFilled(grantsInSecond);
+    world.runFor(1_000);
+    beat.review(40, 1_000, busySlots);
+
+    assertThat(beat.reportsMs()).isEqualTo(waitMs);
+    assertThat(callersBeatMs()).isEqualTo(1);
+  }
+
+  @Test
+  void aCrowdedServersCallersWaitLongerOnlyWhileEntriesStaySlow() {
+    beat.review(MANY_WORKERS, 10_000, 10_000);
+    noteEntries(3, 20);
+    noteEntries(300, 1);
+    assertThat(callersBeatMs()).isEqualTo(5);
+
+    noteEntries(30, 10);
+    assertThat(callersBeatMs()).isEqualTo(10);
+
+    noteEntries(3, 20);
+    assertThat(callersBeatMs()).isEqualTo(5);
+  }
+
+  private void noteEntries(int tookMs, int times) {
+    for (int i = 0; i < times; i++) {
+      beat.noteEntryMs(tookMs);
+    }
+  }
+
+  private long callersBeatMs() {
+    return 1 + LongStream.range(0, 100).map(ms -> beat.next(ms) - ms).max().orElseThrow();
+  }
+}
