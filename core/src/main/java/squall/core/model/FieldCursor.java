@@ -3,8 +3,7 @@ package squall.core.model;
 import com.google.protobuf.WireFormat;
 
 /**
- * Walks over the fields of a serialized message without making objects. The bytes must be our own,
- * and have only varints and fields with a length.
+ * Walks over the fields of a serialized message without making objects. The bytes must be our own.
  */
 public final class FieldCursor {
   private final byte[] bytes;
@@ -52,10 +51,15 @@ public final class FieldCursor {
     int tag = (int) varint();
     number = WireFormat.getTagFieldNumber(tag);
     body = end;
-    long value = varint();
-    if (WireFormat.getTagWireType(tag) == WireFormat.WIRETYPE_LENGTH_DELIMITED) {
-      body = end;
-      end += (int) value;
+    switch (WireFormat.getTagWireType(tag)) {
+      case WireFormat.WIRETYPE_FIXED32 -> end += Integer.BYTES;
+      case WireFormat.WIRETYPE_FIXED64 -> end += Long.BYTES;
+      case WireFormat.WIRETYPE_LENGTH_DELIMITED -> {
+        int length = (int) varint();
+        body = end;
+        end += length;
+      }
+      default -> varint();
     }
   }
 
