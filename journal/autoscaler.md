@@ -112,7 +112,9 @@ The cases are those of `clients/python/tests/test_autoscale_simulated.py`, each 
 | `--max-machine-hours 3000`, reaching 40,000 machines | Empty after 2,650 |
 | `--max-machine-hours 30000`, the same at EC2's rate | Empty after 29,200 |
 
-## Growing and shrinking, as built
+## Growing and shrinking, as first built
+
+[Renting](renting.md) has since changed what counts as work, and lets an order fall.
 
 ### Growing
 

@@ -22,3 +22,15 @@ Ticks did not carry the lease's length. So a lost attempt's `least_run_ms` ran t
 A lost attempt was then charged for half a renewal's interval beyond its last one, taken as a twelfth of the lease. But a small fleet renews every second, and a partition cannot
 tell. Eleven jobs on a machine that was killed had run for 140 slot-seconds, and were charged 166. With all servers down for 15 s before the expiry, it was 159 for 142, so neither
 the wait for the expiry nor the outage was charged. A lost attempt now counts until its last renewal. In a large fleet that is 2.5 s too little on average, but it is never time that nobody saw.
+
+## Cost, sweeps and submitters
+
+An attempt must be priced as its own machine, which may be gone by the time that it ends. So a grant carries the price of a slot, and the started job keeps it in 40 spare bits.
+
+| Question | Choice, and why |
+|---|---|
+| One table by queue, sweep and submitter together, or three | Three. In one, many small sweeps would push the queues' names out of the bounded table. And the new two can start at the upgrade with no conversion, while the old one replays by its own rules |
+| Doubles or whole numbers | Running sums are whole: replicas rebuild them in different orders after a restart, and doubles would then differ. Filed totals are doubles, as millionths times milliseconds overflow at a cost of 2.5 million |
+| Idle cost from sampling free slots, or as the rest | The rest: connected machines' price, less the rows, less what running attempts have yet to be charged. The bill then adds up. Samples would be noisy, and servers take the highest count that they hear, which would ratchet noise upwards. That was reasoned, and not tried |
+
+An attempt now costs one look-up by its batch's number at its start and two at its end, and some additions in three accounts. The look-ups by the queue's name that it had are gone.

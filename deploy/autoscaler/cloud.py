@@ -9,6 +9,7 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 
 from .pace import Pace
+from .settings import GroupSpec
 
 SCRIPT_LIMIT_S = 600
 # Linux allows a command 2 MiB of arguments, less 8 bytes for each.
@@ -21,8 +22,7 @@ class CloudError(Exception):
 
 @dataclass
 class Cloud:
-    script: str
-    group: str
+    spec: GroupSpec
     pace: Pace = field(default_factory=Pace)
 
     def size(self) -> int:
@@ -30,8 +30,8 @@ class Cloud:
         answer = self._ask("size").strip()
         if not answer.isdecimal():
             raise CloudError(
-                f"`{self.script} {self.group} size` printed {answer[:100]!r}, not a number. "
-                f"Is there a group named {self.group}?"
+                f"{self.call_text('size')} printed {answer[:100]!r}, not a number. "
+                f"Is there a group named {self.spec.name}?"
             )
         return int(answer)
 
@@ -66,6 +66,9 @@ class Cloud:
     def destroy(self) -> None:
         self.run("destroy")
 
+    def call_text(self, verb: str) -> str:
+        return f"`{self.spec.script} {self.spec.name} {verb}`"
+
     def _ask(self, verb: str) -> str:
         with self.pace.question(verb) as limit_s:
             return self.run(verb, limit_s=min(limit_s, SCRIPT_LIMIT_S))
@@ -74,10 +77,11 @@ class Cloud:
         self, verb: str, *arguments: str, limit_s: float = SCRIPT_LIMIT_S, quiet: bool = False
     ) -> str:
         """What the script says on standard error goes to our own, unless `quiet`."""
-        called = f"`{self.script} {self.group} {verb}`"
+        called = self.call_text(verb)
         try:
             with subprocess.Popen(
-                [self.script, self.group, verb, *arguments],
+                [self.spec.script, self.spec.name, verb, *arguments],
+                env=os.environ | self.spec.env,
                 stdin=subprocess.DEVNULL,
                 stdout=subprocess.PIPE,
                 stderr=subprocess.DEVNULL if quiet else None,

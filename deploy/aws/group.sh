@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
-# An EC2 Auto Scaling group of Spot workers, for autoscale.py. UNTRIED: it has not been run on AWS.
+# An EC2 Auto Scaling group of workers, for autoscale.py. UNTRIED on AWS: it has run only against moto.
 #
-#   group.sh GROUP create BOOT_SCRIPT     with IMAGE, SUBNETS and SECURITY_GROUP set
+#   group.sh GROUP create BOOT_SCRIPT     with IMAGE, SUBNETS and SECURITY_GROUP set; SPOT=no for On-Demand
 #   group.sh GROUP id | size | list | grow TO | remove INSTANCE_ID... | removal-rate | destroy
 set -euo pipefail
 group=${1:?Name the group.}
@@ -33,7 +33,8 @@ describe() {
 
 create() {
   : "${IMAGE:?An AMI.}" "${SUBNETS:?IDs with commas between.}" "${SECURITY_GROUP:?An ID.}"
-  local type overrides=""
+  local type overrides="" on_demand_percent=0
+  [[ ${SPOT:-yes} != no ]] || on_demand_percent=100
   # Several types of one size, in several zones, make it rare to lose many machines at once.
   for type in ${TYPES:-c6i.4xlarge c6a.4xlarge c7i.4xlarge m6i.4xlarge m6a.4xlarge}; do
     overrides+="{\"InstanceType\": \"$type\"},"
@@ -47,15 +48,29 @@ create() {
       \"LaunchTemplate\": {
         \"LaunchTemplateSpecification\": {\"LaunchTemplateName\": \"$group\"},
         \"Overrides\": [${overrides%,}]},
-      \"InstancesDistribution\": {\"OnDemandPercentageAboveBaseCapacity\": 0,
+      \"InstancesDistribution\": {\"OnDemandPercentageAboveBaseCapacity\": $on_demand_percent,
         \"SpotAllocationStrategy\": \"price-capacity-optimized\"}}"
   # Evening out the zones would stop busy machines.
   autoscaling suspend-processes --scaling-processes AZRebalance
 }
 
-# The only maximum is the autoscaler's --max-machines.
+# The only maximum is the autoscaler's. AWS goes on trying for machines that it cannot get.
 resize() {
   autoscaling update-auto-scaling-group --max-size "$1" --desired-capacity "$1"
+}
+
+# AWS chooses which machines a lower size stops, and spares only protected ones.
+grow() {
+  local protected size
+  protected=$(describe NewInstancesProtectedFromScaleIn)
+  if [[ $protected == False ]] && (($1 > 0)); then
+    size=$(describe DesiredCapacity)
+    if (($1 < size)); then
+      echo "The size of $group is not lowered, as its machines are not protected from scale-in." >&2
+      return 1
+    fi
+  fi
+  resize "$1"
 }
 
 terminate() {
@@ -69,7 +84,14 @@ terminate() {
   return 1
 }
 
-# The size falls first, or AWS would replace the machines. It stops no protected machine for that.
+# A call takes 50. It fails if one has just gone or is still starting, and they are stopped anyway.
+unprotect() {
+  printf '%s\n' "$@" | xargs -n 50 -P 4 aws autoscaling set-instance-protection \
+    --auto-scaling-group-name "$group" --no-protected-from-scale-in --instance-ids || true
+}
+
+# The size falls first, or AWS would replace the machines. It stops no protected machine for that,
+# so it takes these for the ones that go, and not for ones that have failed.
 # If they stay, so does the size, since the caller will name them again.
 remove_protected() {
   local size lower step count
@@ -79,6 +101,7 @@ remove_protected() {
   while (($#)); do
     count=$(($# < step ? $# : step))
     lower=$((size > count ? size - count : 0))
+    unprotect "${@:1:count}"
     resize $lower
     if ! terminate "${@:1:count}"; then
       resize "$size"
@@ -107,7 +130,7 @@ case ${2:-} in
   list)
     describe "Instances[?HealthStatus=='Healthy' && !starts_with(LifecycleState, 'Terminat')].[InstanceId]"
     ;;
-  grow) resize "${3:?Give the size.}" ;;
+  grow) grow "${3:?Give the size.}" ;;
   remove) remove "${3:?Name a machine.}" "${@:4}" ;;
   removal-rate) echo "$rate" ;;
   destroy)

@@ -1,8 +1,9 @@
 #!/usr/bin/env bash
-# A scale set of Spot workers, for autoscale.py. UNTRIED: it has not been run on Azure. Set
+# A scale set of workers, for autoscale.py. UNTRIED: it has not been run on Azure. Set
 # RESOURCE_GROUP.
 #
-#   group.sh GROUP create BOOT_SCRIPT     with SUBNET set; NAT=no leaves a private subnet as it is
+#   group.sh GROUP create BOOT_SCRIPT     with SUBNET set; NAT=no leaves a private subnet as it is,
+#                                         and SPOT=no makes regular machines
 #   group.sh GROUP id | size | list | grow TO | remove HOST_NAME... | destroy
 set -euo pipefail
 group=${1:?Name the group.}
@@ -54,19 +55,37 @@ remove() {
   fi
 }
 
+list() {
+  vmss list-instances --query "[?provisioningState!='Deleting'].osProfile.computerName" --output tsv
+}
+
+# For a lower capacity Azure would choose machines by their zones and numbers, busy or not. So that
+# waits until the set is empty, and until then machines go only by name.
+grow() {
+  local size instances
+  size=$(vmss show --query sku.capacity --output tsv)
+  if (($1 < size)); then
+    instances=$(list)
+    [[ -z $instances ]] || return 0
+  fi
+  vmss scale --no-wait --new-capacity "$1"
+}
+
 case ${2:-} in
   create)
     : "${SUBNET:?The ID of a subnet.}" "${3:?Name the boot script.}"
+    spot=(--priority Spot --eviction-policy Delete --max-price -1)
+    [[ ${SPOT:-yes} != no ]] || spot=(--priority Regular)
     add_way_out
     vmss create --orchestration-mode Uniform --image Ubuntu2204 --vm-sku "${TYPE:-Standard_D16s_v5}" \
-      --priority Spot --eviction-policy Delete --max-price -1 --instance-count 0 \
+      "${spot[@]}" --instance-count 0 \
       --disable-overprovision --single-placement-group false --load-balancer '' \
       --subnet "$SUBNET" --generate-ssh-keys --custom-data "$3"
     ;;
   id) vmss show --query uniqueId --output tsv ;;
   size) vmss show --query sku.capacity --output tsv ;;
-  list) vmss list-instances --query "[?provisioningState!='Deleting'].osProfile.computerName" --output tsv ;;
-  grow) vmss scale --no-wait --new-capacity "${3:?Give the size.}" ;;
+  list) list ;;
+  grow) grow "${3:?Give the size.}" ;;
   remove) remove "${3:?Name a machine.}" "${@:4}" ;;
   destroy) destroy ;;
   *)

@@ -27,3 +27,16 @@ test("a team shows its slots against its limit, and its usage by team or by queu
   await follow("fw-…");
   await lists(["fw-nightly"]);
 });
+
+test("a sweep on a priced machine shows its cost, and so does its row of usage", async () => {
+  const options = ["--label=rented=yes", "--dedicated", "--slots=2", "--price=7200"];
+  cluster.start("worker", ...options, `--work-dir=${cluster.work}`, "--no-cleaner");
+  const id = cluster.run("sleep 1", "--require=rented=yes", "--array=1-2");
+  await signIn();
+  await follow("Teams");
+  await page.locator("select[name=by]").selectOption("sweep");
+  await sees(card("Usage"), "Idle slots cost");
+
+  await follow(id);
+  await sees(page.locator("main"), "Cost: ");
+});

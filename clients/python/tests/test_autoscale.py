@@ -8,11 +8,12 @@ import sys
 import time
 import unittest
 from collections.abc import Callable
+from datetime import datetime, timedelta
 
 from driver.processes import PROJECT, SQUALL
 
 from clusters import local_cluster
-from squall import JobSpec
+from squall import JobSpec, SweepOptions
 
 AUTOSCALE = PROJECT / "deploy" / "autoscale.py"
 
@@ -23,6 +24,7 @@ case $2 in
   size) ls | wc -l ;;
   list) ls ;;
   grow)
+    [[ ! -e ../$1.dry ]] || exit 1
     echo "grow $3" >>../orders
     while (($(ls | wc -l) < $3)); do
       name=m$RANDOM$RANDOM
@@ -66,13 +68,15 @@ class AutoscaleTest(unittest.TestCase):
         }
 
     def kill_workers(self) -> None:
-        for machine in self.group.glob("*"):
+        for machine in (*self.group.glob("*"), *self.cluster.folder.glob("sure/*")):
             with contextlib.suppress(ValueError, ProcessLookupError):
                 os.kill(int(machine.read_text()), signal.SIGKILL)
 
     def autoscale(self, *options: str, group: str = "spot") -> "subprocess.Popen[bytes]":
-        command = [sys.executable, str(AUTOSCALE), str(self.script), group, "--every=0.5"]
-        command += ["--slots=4", "--max-machines=4", *options]
+        return self.start(str(self.script), group, "--slots=4", "--max-machines=4", *options)
+
+    def start(self, *arguments: str) -> "subprocess.Popen[bytes]":
+        command = [sys.executable, str(AUTOSCALE), "--every=0.5", *arguments]
         with self.log.open("a") as log:
             process = subprocess.Popen(command, env=self.variables, stderr=log)
         self.stack.enter_context(process)
@@ -109,6 +113,34 @@ class AutoscaleTest(unittest.TestCase):
         self.client.cancel(sweep)
         self.until(lambda: not self.size())
         self.assertGreater(self.client.call("/v1/query/fleet", {})["machineHours"], 0)
+
+    @unittest.skipIf(sys.version_info < (3, 11), "Only Python 3.11 reads TOML.")
+    def test_a_fallback_gives_what_a_deadline_needs_until_spot_returns(self) -> None:
+        self.start_cluster(servers=1)
+        sure = self.cluster.folder / "sure"
+        sure.mkdir()
+        (self.cluster.folder / "spot.dry").touch()
+        file = self.cluster.folder / "groups.toml"
+        group = '[[group]]\nscript = "cloud.sh"\nslots = 4\nmax_machines = 9\nname = '
+        file.write_text(f'{group}"spot"\n{group}"sure"\nfallback = true\n')
+        saves = 'echo 1 >new; mv new "$SQUALL_CHECKPOINT"; sleep 600'
+        sweep = self.client.sweep(
+            JobSpec(["sh", "-c", saves]),
+            rows=[{"took": "10m"}] * 100,
+            options=SweepOptions(
+                estimate_column="took", deadline=datetime.now().astimezone() + timedelta(hours=8)
+            ),
+        )
+
+        self.start(f"--groups={file}", "--to-deadline", "--boot-time=20")
+        self.until(lambda: self.running(sweep) == 4)
+        self.assertEqual((self.size(), len(list(sure.iterdir()))), (0, 1))
+        (self.cluster.folder / "spot.dry").unlink()
+        self.until(lambda: self.size() and not any(sure.iterdir()) and self.running(sweep) == 4)
+
+        self.assertEqual(self.size(), 1)
+        attempts = self.client.call(f"/v1/jobs/{sweep}:1").get("attempts", [])
+        self.assertNotIn("OUTCOME_LOST", [attempt.get("outcome") for attempt in attempts])
 
     def test_a_restart_does_not_renew_its_machine_hours(self) -> None:
         self.start_cluster(servers=1)

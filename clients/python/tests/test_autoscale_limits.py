@@ -8,11 +8,9 @@ import time
 import unittest
 from pathlib import Path
 
-from autoscaler.budget import Budget
 from autoscaler.cloud import Cloud, CloudError
-from autoscaler.cluster import Cluster
-from autoscaler.scaler import Scaler, Settings
-from pretend_cloud import SLOTS, PretendCloud, Sweep, World
+from autoscaler.settings import GroupSpec
+from pretend_cloud import SLOTS, Sweep, World
 
 HOUR = 3600
 
@@ -76,7 +74,7 @@ class LimitsTest(unittest.TestCase):
             )
             script.chmod(0o755)
             with self.assertRaisesRegex(CloudError, "took more than"):
-                Cloud(str(script), str(order)).run("grow", limit_s=1)
+                Cloud(GroupSpec(str(order), str(script), 1, 1)).run("grow", limit_s=1)
             Path(folder, "order.go").touch()
             time.sleep(1)
             self.assertFalse(order.exists())
@@ -96,11 +94,9 @@ class LimitsTest(unittest.TestCase):
 
     def test_a_standby_waits_for_an_order_that_is_under_way(self) -> None:
         with tempfile.TemporaryDirectory() as folder:
-            Budget(1, Path(folder, "hours")).order(5)
+            World().budget(1, Path(folder, "hours")).order("spot", 5)
             world = World(late_launch=(10, 5))
-            cloud, cluster = PretendCloud(world), Cluster(world, "spot")
-            budget = Budget(1, Path(folder, "hours"))
-            Scaler(cloud, cluster, Settings(SLOTS, 10), budget, world).stand_in()
+            world.scaler(max_machines=10, budget=world.budget(1, Path(folder, "hours"))).stand_in()
             world.sleep(HOUR)
             self.assertEqual((world.rented, world.machines), (5, {}))
 

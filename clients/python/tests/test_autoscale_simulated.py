@@ -10,10 +10,9 @@ import unittest
 from pathlib import Path
 from unittest import mock
 
-from autoscaler.budget import Budget, default_file
-from autoscaler.cluster import GIVE_UP_AFTER_S, BudgetedApi, Cluster
-from autoscaler.scaler import Scaler, Settings
-from pretend_cloud import SLOTS, PretendCloud, Sweep, World
+from autoscaler.cluster import GIVE_UP_AFTER_S, BudgetedApi
+from autoscaler.count_file import default_file
+from pretend_cloud import SLOTS, Sweep, World
 from squall import UnavailableError
 
 HOUR = 3600
@@ -285,20 +284,18 @@ class SimulatedTest(unittest.TestCase):
         for limit_s, every_s in itertools.product(range(20, 120), (0.2, 1, 5)):
             world = self.busy_world(10)
             world.call_s, world.hours = 0, 0
-            budget = Budget(10 * limit_s / HOUR)
+            budget = World().budget(10 * limit_s / HOUR)
             hasty = gives_up(world, max(every_s, 2))
             api = BudgetedApi(gives_up(world, GIVE_UP_AFTER_S), hasty, budget)
-            settings = Settings(SLOTS, 10, every_s=every_s)
-            Scaler(PretendCloud(world), Cluster(api, "spot"), settings, budget, world).run()
+            world.scaler(max_machines=10, budget=budget, api=api, every_s=every_s).run()
             self.assertEqual(world.size, 0)
-            self.assertLessEqual(world.hours, budget.limit_hours, (limit_s, every_s))
+            self.assertLessEqual(world.hours, budget.limits.hours, (limit_s, every_s))
 
     def test_jobs_are_handed_back_though_the_machine_hours_are_already_spent(self) -> None:
         world = self.busy_world(10)
-        budget = Budget(1)
+        budget = World().budget(1)
         budget.hours = 2
-        cloud, cluster = PretendCloud(world), Cluster(world, "spot")
-        Scaler(cloud, cluster, Settings(SLOTS, 10), budget, world).empty()
+        world.scaler(max_machines=10, budget=budget).empty()
         self.assertEqual((world.size, world.jobs_killed), (0, 0))
 
     def test_no_step_of_growth_passes_the_machine_hours(self) -> None:
@@ -317,26 +314,24 @@ class SimulatedTest(unittest.TestCase):
         with tempfile.TemporaryDirectory() as folder:
             file = Path(folder, "hours")
             world = World(sweeps=[Sweep(10 * SLOTS)])
-            settings = Settings(SLOTS, 10)
-            cloud, cluster = PretendCloud(world), Cluster(world, "spot")
-            Scaler(cloud, cluster, settings, Budget(100, file), world).look()
+            world.scaler(max_machines=10, budget=world.budget(100, file)).look()
             os.utime(file, (time.time() - 2 * HOUR,) * 2)
-            restarted = Budget(100, file)
-            restarted.count(0, len(world.machines))
+            restarted = World().budget(100, file)
+            restarted.count("spot", 0, len(world.machines))
             self.assertAlmostEqual(restarted.hours, 20, places=1)
 
     def test_the_hours_file_outlasts_a_restart(self) -> None:
         with tempfile.TemporaryDirectory() as folder:
-            budget = Budget(10, Path(folder, "hours"))
-            budget.count(0, 6)
-            budget.count(HOUR, None)
-            self.assertEqual(Budget(10, Path(folder, "hours")).hours, 6)
+            budget = World().budget(10, Path(folder, "hours"))
+            budget.count("spot", 0, 6)
+            budget.count("spot", HOUR, None)
+            self.assertEqual(World().budget(10, Path(folder, "hours")).hours, 6)
 
     def test_the_hours_file_outlasts_a_power_cut(self) -> None:
         with tempfile.TemporaryDirectory() as folder:
             file = Path(folder, "hours")
-            budget = Budget(10, file)
-            budget.count(0, 6)
+            budget = World().budget(10, file)
+            budget.count("spot", 0, 6)
             synced = []
 
             def sync(descriptor: int) -> None:
@@ -345,18 +340,18 @@ class SimulatedTest(unittest.TestCase):
                 synced.append((what, file.read_text()))
 
             with mock.patch("os.fsync", sync):
-                budget.count(HOUR, 6)
+                budget.count("spot", HOUR, 6)
             old, new = "0.000000 6\n", "6.000000 6\n"
             self.assertEqual(synced, [(new, old), ("names", new)])
 
     def test_machines_that_ran_on_while_the_autoscaler_was_stopped_count(self) -> None:
         with tempfile.TemporaryDirectory() as folder:
             file = Path(folder, "hours")
-            Budget(100, file).count(0, 6)
+            World().budget(100, file).count("spot", 0, 6)
             os.utime(file, (time.time() - 2 * HOUR,) * 2)
-            restarted = Budget(100, file)
-            restarted.count(0, None)
-            restarted.count(0, 5)
+            restarted = World().budget(100, file)
+            restarted.count("spot", 0, None)
+            restarted.count("spot", 0, 5)
             self.assertAlmostEqual(restarted.hours, 10, places=1)
 
     def test_the_default_file_is_one_clusters_and_is_found_while_that_is_down(self) -> None:
@@ -364,8 +359,8 @@ class SimulatedTest(unittest.TestCase):
             tempfile.TemporaryDirectory() as state,
             mock.patch.dict(os.environ, XDG_STATE_HOME=state),
         ):
-            default_file("spot", None).write_text("7")
-            self.assertEqual(Budget(10, default_file("spot", "c1")).hours, 7)
-            self.assertEqual(Budget(10, default_file("spot", None)).hours, 7)
-            self.assertEqual(Budget(10, default_file("spot", "c2")).hours, 0)
-            self.assertEqual(Budget(10, default_file("other", "c1")).hours, 0)
+            default_file(["spot"], None).write_text("7")
+            self.assertEqual(World().budget(10, default_file(["spot"], "c1")).hours, 7)
+            self.assertEqual(World().budget(10, default_file(["spot"], None)).hours, 7)
+            self.assertEqual(World().budget(10, default_file(["spot"], "c2")).hours, 0)
+            self.assertEqual(World().budget(10, default_file(["other"], "c1")).hours, 0)

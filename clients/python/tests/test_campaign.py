@@ -296,7 +296,7 @@ class CampaignTest(unittest.TestCase):
         self.assertIn("fw-main", [row.name for row in self.client.usage("queue", since_s=600)])
 
     def test_a_sweep_costs_its_share_of_its_machines_price(self) -> None:
-        with self.cluster.worker("--label=rented=yes", "--slots=4", "--price=14400", "--dedicated"):
+        with self.cluster.worker("--label=rented=yes", "--price=3600", "--dedicated"):
             sweep = self.client.sweep(JobSpec(["sleep", "3"], require={"rented": "yes"}), array="1")
             self.client.wait(sweep)
 

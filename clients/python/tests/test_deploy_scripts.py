@@ -87,8 +87,35 @@ class DeployScriptsTest(unittest.TestCase):
         self.assertIn("the server did not start", done.stderr)
 
     def test_aws_has_no_maximum_of_its_own(self) -> None:
-        (call,) = self.calls("aws/group.sh", "spot", "grow", "40000")
+        call = self.calls("aws/group.sh", "spot", "grow", "40000")[-1]
         self.assertIn("--max-size 40000 --desired-capacity 40000", call)
+
+    def test_no_cloud_gets_to_choose_which_machines_a_lower_size_stops(self) -> None:
+        for field in ("DesiredCapacity", "value(targetSize)", "sku.capacity"):
+            self.answer(field, "10")
+        self.answer("NewInstancesProtectedFromScaleIn", "False")
+        self.answer("NOT instanceStatus:*", "late-1\nlate-2\nlate-3")
+        self.answer("computerName", "spot00000A")
+
+        self.assertNotIn(
+            "update-", "".join(self.calls("aws/group.sh", "spot", "grow", "8", exit_code=1))
+        )
+        self.assertNotIn("vmss scale", "".join(self.calls("azure/group.sh", "spot", "grow", "8")))
+        google = self.calls("gcp/group.sh", "spot", "grow", "8")
+        self.assertNotIn("resize", "".join(google))
+        self.assertTrue(google[-1].endswith("--instances late-1,late-2"), google)
+        for cloud, order in (("gcp", "--size 12"), ("azure", "--new-capacity 12")):
+            self.assertIn(order, self.calls(f"{cloud}/group.sh", "spot", "grow", "12")[-1])
+
+    def test_each_cloud_makes_a_group_that_is_not_spot(self) -> None:
+        self.variables |= dict.fromkeys(("IMAGE", "SUBNETS", "SECURITY_GROUP"), "x") | {
+            "SPOT": "no"
+        }
+        (self.work / "boot.sh").touch()
+        for cloud, mark in (("aws", 'Capacity": 100'), ("gcp", "STANDARD"), ("azure", "Regular")):
+            calls = "".join(self.calls(f"{cloud}/group.sh", "sure", "create", "boot.sh"))
+            self.assertIn(mark, calls)
+            self.assertNotRegex(calls, "SPOT|--priority Spot|preemption")
 
     def test_aws_names_an_unknown_group(self) -> None:
         self.answer("text", "None")
@@ -107,6 +134,8 @@ class DeployScriptsTest(unittest.TestCase):
         steps = []
         for call in self.calls("aws/group.sh", "spot", "remove", *names, exit_code=exit_code)[2:]:
             words = call.split()
+            if "set-instance-protection" in words:
+                continue
             stops = "terminate-instances" in words
             steps.append(f"{len(words) - 4} from {words[4]}" if stops else " ".join(words[-2:]))
         return [step.replace("--desired-capacity", "size") for step in steps]
@@ -117,6 +146,13 @@ class DeployScriptsTest(unittest.TestCase):
             "size 2300; 200 from i-0; size 2100; 200 from i-200; sleep 10; 200 from i-200;"
             " size 2000; 100 from i-400",
         )
+
+    def test_aws_may_stop_only_the_named_machines_when_the_size_falls(self) -> None:
+        self.answer("NewInstancesProtectedFromScaleIn", "True")
+        self.answer("DesiredCapacity", "5")
+        unprotect, resize, _ = self.calls("aws/group.sh", "spot", "remove", "i-1", "i-2")[2:]
+        self.assertIn("--no-protected-from-scale-in --instance-ids i-1 i-2", unprotect)
+        self.assertIn("--desired-capacity 3", resize)
 
     def test_aws_takes_a_rate_that_is_not_whole_and_refuses_one_that_is_no_number(self) -> None:
         self.variables["REMOVALS_PER_S"] = "6.6"

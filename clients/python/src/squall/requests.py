@@ -225,7 +225,7 @@ class SweepOptions:
     Attributes:
         max_failures: Cancels the rest once this many jobs have failed.
         max_running: The most jobs that may run at once.
-        deadline: When it should have ended. Only the forecast uses it.
+        deadline: When it should have ended. The forecast and an autoscaler go by it.
         estimate_column: The column with each row's expected run time, such as "90s". Longer jobs
             start first, and rows with a blank value before all others.
         like: The same, from the run times of an earlier sweep: its ID, or the path of its export.

@@ -72,7 +72,9 @@ final class SweepChoice {
       names = "--deadline",
       paramLabel = "TIME",
       order = 32,
-      description = "When the sweep should have ended, such as 8h or 17:30, for the forecast.")
+      description =
+          "When the sweep should have ended, such as 8h or 17:30, for the forecast and an"
+              + " autoscaler.")
   private @Nullable String deadline;
 
   @Mixin private EstimateOptions estimates = new EstimateOptions();
