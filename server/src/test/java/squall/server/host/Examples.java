@@ -55,7 +55,7 @@ final class Examples {
               "{" + HOLDER + ",'exitCode':1,'output':'error'}");
       case "Work" ->
           List.of(
-              "{'hello':{'protocol':1,'worker':'w','slots':2},'offer':{'slots':3},'status':{'busySlots':1},"
+              "{'hello':{'protocol':3,'worker':'w','slots':2},'offer':{'slots':3},'status':{'busySlots':1},"
                   + ("'renewal':{'leases':["
                       + REF
                       + "]},'reports':[{'complete':{"
