@@ -86,6 +86,15 @@ A simulated twin of that test passed with and without the change, for a reason t
 - Single jobs and small sweeps have no rate to go by. Many small sweeps with 2% failing still miss the aim of 0.2% of slot time.
 - The code did not shrink: the worker's part went from about 1,340 lines to 1,520. Three counts became one record, and the limits on intake moved to `Restraint`. But conviction, the waits and the bars each answer a case that a test pins, and a rate replaces none of them.
 
+## A seed that missed its deadline
+
+At cabb879b, seed 6160198 still had 12 of 1,360 jobs left at its deadline. We had blamed its dead server. Its replay shows that the plan gave
+started jobs 5.5 KB of each server's heap, so only about four ran at once. A job that waits for a second run keeps its place among them. Sweeps whose jobs all
+failed held all four places for 7 to 14 s each time, and grants fell to under two a second for three minutes.
+
+So it is the known cost of a sweep that fails everywhere, on a budget that is far below any real server's. We removed its own row and test.
+That test named a seed, and stopped showing anything once workers sent one more kind of message.
+
 ## A flaky test's one retry
 
 The audit saw a flaky test fail beside a broken machine. Under a cap, that machine failed too few jobs to be in doubt, so each failure stood at once and used the retry. The test's own failure then ended it.

@@ -1,7 +1,6 @@
 package squall.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
@@ -9,7 +8,6 @@ import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.regex.Pattern;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 final class SeedsTest {
@@ -55,19 +53,6 @@ final class SeedsTest {
             "workers pointed to a server",
             "workers told to gather",
             "credits for heavy saves");
-  }
-
-  /** Its jobs are still ending at the deadline. Why each failure waits so long is not traced. */
-  @Test
-  @Tag("known-issue")
-  void aLoneWorkersFailuresStandInTimeThoughAServerIsDead() throws InterruptedException {
-    ByteArrayOutputStream report = new ByteArrayOutputStream();
-    new Search(6_160_198, 1, Pattern.compile(""), 1, Duration.ofDays(1), new PrintStream(report))
-        .run(1);
-
-    assertThatThrownBy(
-            () -> assertThat(report.toString(StandardCharsets.UTF_8)).doesNotContain("RECOVERS"))
-        .hasMessageContaining("RECOVERS");
   }
 
   @Test
