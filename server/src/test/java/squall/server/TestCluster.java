@@ -27,7 +27,7 @@ import squall.platform.sim.World;
 import squall.replication.Receipt;
 import squall.replication.ReplicatedStateMachine;
 import squall.server.call.Caller;
-import squall.server.call.CallersLoop;
+import squall.server.call.SocketLoop;
 import squall.server.host.Divergences;
 import squall.server.host.transport.Positions;
 import squall.server.objects.StoreAccess;
@@ -56,7 +56,7 @@ public final class TestCluster {
   private final Set<Integer> lackingStore = new HashSet<>();
   private final World world;
   private final List<Front> fronts;
-  private final Map<Integer, CallersLoop> callersLoops = new HashMap<>();
+  private final Map<Integer, SocketLoop> callersLoops = new HashMap<>();
   private Token token = Token.newBuilder().setName("tester").build();
   private boolean diskShort;
   private long storeMs;
@@ -123,9 +123,9 @@ public final class TestCluster {
   /** Has a method of that front called as a transport would: on a loop that reads its sockets. */
   public <Q, R> BiConsumer<Q, StreamObserver<R>> onCallersLoop(
       int front, BiConsumer<Q, StreamObserver<R>> method) {
-    CallersLoop callers =
+    SocketLoop callers =
         callersLoops.computeIfAbsent(
-            front % fronts.size(), it -> CallersLoop.alwaysAwake(world.newLoop("callers " + it)));
+            front % fronts.size(), it -> SocketLoop.alwaysAwake(world.newLoop("callers " + it)));
     return (request, caller) ->
         callers
             .loop()

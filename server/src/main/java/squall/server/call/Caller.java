@@ -20,7 +20,7 @@ public final class Caller {
       Context.keyWithDefault("stream's bytes", _ -> {});
 
   /** The loop that the service is being called on. Null on any other thread. */
-  public static final Context.Key<CallersLoop> LOOP = Context.key("loop");
+  public static final Context.Key<SocketLoop> LOOP = Context.key("loop");
 
   private Caller() {}
 }

@@ -35,7 +35,7 @@ import squall.server.host.http.ApiServer;
 import squall.server.host.security.TlsFiles;
 import squall.server.host.security.Tokens;
 import squall.server.host.transport.Connections;
-import squall.server.host.transport.SocketLoops;
+import squall.server.host.transport.LentLoops;
 import squall.server.objects.StoreAccess;
 import squall.server.webhooks.HttpPoster;
 
@@ -253,7 +253,7 @@ public final class SquallServer {
             .toList(),
         platform.newBackgroundLoop("pages"),
         front::entryMs,
-        new SocketLoops(loop));
+        new LentLoops(loop));
   }
 
   private static int maxConnections(ServerConfig config) {

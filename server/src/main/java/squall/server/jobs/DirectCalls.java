@@ -16,7 +16,7 @@ import squall.core.model.JobId;
 import squall.core.proto.EncodedJob;
 import squall.platform.Loop;
 import squall.server.call.Caller;
-import squall.server.call.CallersLoop;
+import squall.server.call.SocketLoop;
 import squall.server.call.Calls;
 import squall.server.call.Refusal;
 import squall.server.jobs.find.Finder;
@@ -42,7 +42,7 @@ final class DirectCalls {
   private final Finder finder;
   private final SubmitCalls submissions;
   private final ListedFiles listedFiles;
-  private final Map<CallersLoop, Pipeline> pipelines = new ConcurrentHashMap<>();
+  private final Map<SocketLoop, Pipeline> pipelines = new ConcurrentHashMap<>();
 
   DirectCalls(Loop front, Finder finder, SubmitCalls submissions, ListedFiles listedFiles) {
     this.front = front;
@@ -87,11 +87,11 @@ final class DirectCalls {
   }
 
   private @Nullable Pipeline here() {
-    CallersLoop loop = Caller.LOOP.get();
+    SocketLoop loop = Caller.LOOP.get();
     return loop == null ? null : pipelines.computeIfAbsent(loop, this::open);
   }
 
-  private Pipeline open(CallersLoop callers) {
+  private Pipeline open(SocketLoop callers) {
     Partitions partitions = finder.partitions().from(callers);
     return new Pipeline(
         submissions.directFrom(callers.loop(), partitions), new JobLookups(partitions, false));

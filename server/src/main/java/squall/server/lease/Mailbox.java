@@ -14,6 +14,9 @@ import squall.server.route.Linger;
 final class Mailbox implements Executor {
   private static final int TASKS_IN_SLICE = 128;
 
+  /** A loop reads a crowded beat's messages within this. */
+  private static final int READING_MS = 2;
+
   private final Loop loop;
   private final Linger beat;
   private final Queue<Runnable> tasks = new MpscUnboundedAtomicArrayQueue<>(1024);
@@ -29,6 +32,17 @@ final class Mailbox implements Executor {
   public void execute(Runnable task) {
     tasks.add(task);
     wake();
+  }
+
+  /**
+   * Until when workers' next messages may lie in their sockets, and still be in time for the beat
+   * that they would wait for here. Any thread may ask.
+   */
+  long unreadUntilMs() {
+    long now = loop.nowMs();
+    long dueMs = beat.nextForWorkers(now + READING_MS + 1);
+    boolean isSlow = beat.nextForWorkers(dueMs + 1) - dueMs > 2 * READING_MS;
+    return isSlow ? dueMs - READING_MS : now;
   }
 
   private void wake() {

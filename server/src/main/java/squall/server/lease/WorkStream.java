@@ -1,5 +1,7 @@
 package squall.server.lease;
 
+import squall.server.call.SocketLoop;
+import squall.server.call.Caller;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
@@ -33,6 +35,7 @@ final class WorkStream implements StreamObserver<WorkerMessage> {
 
   private final Sessions sessions;
   private final StreamObserver<ServerMessage> worker;
+  private final @Nullable SocketLoop sockets = Caller.LOOP.get();
   private @Nullable Session session;
   private boolean refused;
 
@@ -147,6 +150,9 @@ final class WorkStream implements StreamObserver<WorkerMessage> {
         });
     if (keepingUp) {
       readOn();
+    }
+    if (sockets != null) {
+      sockets.restUntil().accept(sessions.mailbox.unreadUntilMs());
     }
   }
 

@@ -20,7 +20,7 @@ import squall.platform.Loop;
 import squall.replication.Answer;
 import squall.replication.Cluster;
 import squall.server.FrontConfig;
-import squall.server.call.CallersLoop;
+import squall.server.call.SocketLoop;
 import squall.server.call.Refusal;
 
 /**
@@ -86,7 +86,7 @@ public final class Partitions {
   }
 
   /** Makes the way from a callers' loop, on the same beat as this one. Any thread may call. */
-  public Partitions from(CallersLoop callers) {
+  public Partitions from(SocketLoop callers) {
     var relayed = new RelayedHints(hints, loop);
     var own =
         new Partitions(

@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
 import squall.platform.Loop;
-import squall.server.call.CallersLoop;
+import squall.server.call.SocketLoop;
 
 /**
  * The timetable of a callers' loop, which owns it. A call can leave no sooner than the next beat,
@@ -22,7 +22,7 @@ final class RestingTimetable implements Timetable {
   private final Linger beat;
   private final Long2ObjectSortedMap<List<Runnable>> due = new Long2ObjectRBTreeMap<>();
 
-  RestingTimetable(CallersLoop callers, Linger beat) {
+  RestingTimetable(SocketLoop callers, Linger beat) {
     loop = callers.loop();
     restUntil = callers.restUntil();
     this.beat = beat;

@@ -15,7 +15,7 @@ import squall.replication.NodeConfig;
 import squall.replication.ReplicatedStateMachine;
 import squall.server.Front;
 import squall.server.call.Caller;
-import squall.server.call.CallersLoop;
+import squall.server.call.SocketLoop;
 import squall.server.call.Calls;
 import squall.server.host.transport.Positions;
 import squall.server.objects.StoreAccess;
@@ -34,7 +34,7 @@ public final class ServerProcess {
   private final Node node;
   private final CompletableFuture<Front> front;
   private final Loop transport;
-  private final CallersLoop callers;
+  private final SocketLoop callers;
   private final Set<ServerEnd<?>> calls = new LinkedHashSet<>();
 
   ServerProcess(Stage stage, SimServer server, Platform platform, NodeConfig config)
@@ -53,7 +53,7 @@ public final class ServerProcess {
     node.setDiskReserve(RESERVE_BYTES);
     Loop loop = node.onClusterTime(platform.newLoop("front"));
     transport = node.onClusterTime(platform.newLoop("transport"));
-    callers = CallersLoop.alwaysAwake(transport);
+    callers = SocketLoop.alwaysAwake(transport);
     StoreAccess stores =
         new StoreAccess(config.clusterId(), _ -> stage.bucket(), transport, Positions.NONE);
     front =

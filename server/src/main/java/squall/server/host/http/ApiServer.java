@@ -50,7 +50,7 @@ import squall.server.host.transport.ApiMethod;
 import squall.server.host.transport.CallGuard;
 import squall.server.host.transport.Connections;
 import squall.server.host.transport.Positions;
-import squall.server.host.transport.SocketLoops;
+import squall.server.host.transport.LentLoops;
 
 /** A server's one port for clients: every service in every protocol, health and metrics. */
 public final class ApiServer implements AutoCloseable {
@@ -84,7 +84,7 @@ public final class ApiServer implements AutoCloseable {
       List<? extends Executor> services,
       Executor background,
       LongSupplier entryMs,
-      @Nullable SocketLoops lent) {
+      @Nullable LentLoops lent) {
     public Threads(List<? extends Executor> services, Executor background, LongSupplier entryMs) {
       this(services, background, entryMs, null);
     }
@@ -107,10 +107,10 @@ public final class ApiServer implements AutoCloseable {
       Options options, Threads threads, TokenCheck tokens, PrometheusMeterRegistry metrics) {
     this.options = options;
     this.metrics = metrics;
-    workerLoops = loops(options.workerLoops(), "workers", sockets());
-    SocketLoops lent = threads.lent();
-    callerLoops =
-        loops(options.callerLoops(), "callers", lent == null ? sockets() : lent.lend(sockets()));
+    LentLoops lent = threads.lent();
+    IoHandlerFactory sockets = lent == null ? sockets() : lent.lend(sockets());
+    workerLoops = loops(options.workerLoops(), "workers", sockets);
+    callerLoops = loops(options.callerLoops(), "callers", sockets);
     connections = new Connections(options.maxConnections());
     guard =
         new CallGuard(

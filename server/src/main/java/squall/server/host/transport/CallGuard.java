@@ -18,7 +18,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import squall.api.Leaders;
-import squall.server.call.CallersLoop;
+import squall.server.call.SocketLoop;
 import squall.server.call.Refusal;
 import squall.server.host.security.Access;
 import squall.server.host.security.TokenCheck;
@@ -48,7 +48,7 @@ public final class CallGuard {
   private volatile Positions positions = Positions.NONE;
   private volatile String serverUrls = "";
   private volatile String leaders = "";
-  private volatile Function<EventLoop, @Nullable CallersLoop> lentLoops = _ -> null;
+  private volatile Function<EventLoop, @Nullable SocketLoop> lentLoops = _ -> null;
   private @Nullable ByteString tokensChecked;
 
   /**
@@ -127,11 +127,11 @@ public final class CallGuard {
   }
 
   /** Before the first connection. Services may then carry calls out on these loops. */
-  public void lend(SocketLoops loops) {
+  public void lend(LentLoops loops) {
     lentLoops = loops::of;
   }
 
-  @Nullable CallersLoop asLent(EventLoop thread) {
+  @Nullable SocketLoop asLent(EventLoop thread) {
     return lentLoops.apply(thread);
   }
 

@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import squall.server.call.CallersLoop;
+import squall.server.call.SocketLoop;
 
 /** One event loop's open calls, and the queues in which they wait to begin. */
 final class CallLoop {
@@ -25,7 +25,7 @@ final class CallLoop {
   final CallGuard guard;
 
   /** Null if services must not work on this thread. */
-  final @Nullable CallersLoop lent;
+  final @Nullable SocketLoop lent;
 
   final UnsentReplies unsent;
   final StreamBacklog backlog;

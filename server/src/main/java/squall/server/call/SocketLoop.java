@@ -4,14 +4,14 @@ import java.util.function.LongConsumer;
 import squall.platform.Loop;
 
 /**
- * A thread that reads callers' sockets, and on which a service may carry their calls out.
+ * A thread that reads sockets, and on which a service may carry their calls out.
  *
  * @param restUntil is told a time until which a call that arrives need not wake the loop. Tasks and
  *     timers still do. Only its own tasks may call it
  */
-public record CallersLoop(Loop loop, LongConsumer restUntil) {
+public record SocketLoop(Loop loop, LongConsumer restUntil) {
   /** For a loop that has no sockets to leave unread. */
-  public static CallersLoop alwaysAwake(Loop loop) {
-    return new CallersLoop(loop, _ -> {});
+  public static SocketLoop alwaysAwake(Loop loop) {
+    return new SocketLoop(loop, _ -> {});
   }
 }

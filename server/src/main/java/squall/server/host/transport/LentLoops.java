@@ -14,15 +14,15 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import squall.platform.Loop;
 import squall.platform.real.ThreadLoop;
-import squall.server.call.CallersLoop;
+import squall.server.call.SocketLoop;
 
-/** Lends the callers' event loops to the services, as loops like any other. */
-public final class SocketLoops {
+/** Lends the port's event loops to the services, as loops like any other. */
+public final class LentLoops {
   private final Loop host;
-  private final Map<Executor, CallersLoop> loops = new ConcurrentHashMap<>();
+  private final Map<Executor, SocketLoop> loops = new ConcurrentHashMap<>();
 
   /** They have the clocks of {@code host}, and their failures are thrown there. */
-  public SocketLoops(Loop host) {
+  public LentLoops(Loop host) {
     this.host = host;
   }
 
@@ -32,14 +32,14 @@ public final class SocketLoops {
       RestingSockets sockets = new RestingSockets(plain.newHandler(thread));
       loops.put(
           thread,
-          new CallersLoop(
+          new SocketLoop(
               new Lent((EventLoop) thread), ms -> sockets.restFor(ThreadLoop.nanosUntil(ms))));
       return sockets;
     };
   }
 
   /** Null for one that is not lent. */
-  public @Nullable CallersLoop of(EventLoop thread) {
+  public @Nullable SocketLoop of(EventLoop thread) {
     return loops.get(thread);
   }
 
@@ -98,7 +98,7 @@ public final class SocketLoops {
       } catch (RuntimeException | Error e) {
         host.execute(
             () -> {
-              throw new IllegalStateException("A task failed on a callers' loop.", e);
+              throw new IllegalStateException("A task failed on a sockets' loop.", e);
             });
       }
     }
