@@ -1,7 +1,5 @@
 package squall.server.lease;
 
-import squall.server.call.SocketLoop;
-import squall.server.call.Caller;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
@@ -12,7 +10,9 @@ import squall.api.Limits;
 import squall.api.Preemptible;
 import squall.api.ServerMessage;
 import squall.api.WorkerMessage;
+import squall.server.call.Caller;
 import squall.server.call.Refusal;
+import squall.server.call.SocketLoop;
 
 /**
  * The transport's end of one worker's stream. It checks and encodes each message on the transport's

@@ -20,8 +20,8 @@ import squall.platform.Loop;
 import squall.replication.Answer;
 import squall.replication.Cluster;
 import squall.server.FrontConfig;
-import squall.server.call.SocketLoop;
 import squall.server.call.Refusal;
+import squall.server.call.SocketLoop;
 
 /**
  * How one loop reaches the partitions, wherever they are led. The front's loop has one, and so has

@@ -49,8 +49,8 @@ import squall.server.host.transport.Acceptor;
 import squall.server.host.transport.ApiMethod;
 import squall.server.host.transport.CallGuard;
 import squall.server.host.transport.Connections;
-import squall.server.host.transport.Positions;
 import squall.server.host.transport.LentLoops;
+import squall.server.host.transport.Positions;
 
 /** A server's one port for clients: every service in every protocol, health and metrics. */
 public final class ApiServer implements AutoCloseable {
@@ -120,7 +120,7 @@ public final class ApiServer implements AutoCloseable {
             options.callBytes(),
             loop -> options.unsentBytes() / Iterables.size(loop.parent()));
     if (lent != null) {
-      guard.lend(lent);
+      guard.lend(lent::of);
     }
     largeReplies = threads.background();
     gauge("squall.connections", "Clients' connections.", connections::open);

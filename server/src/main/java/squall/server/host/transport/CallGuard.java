@@ -18,8 +18,8 @@ import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import squall.api.Leaders;
-import squall.server.call.SocketLoop;
 import squall.server.call.Refusal;
+import squall.server.call.SocketLoop;
 import squall.server.host.security.Access;
 import squall.server.host.security.TokenCheck;
 import squall.server.host.security.Tokens;
@@ -127,8 +127,8 @@ public final class CallGuard {
   }
 
   /** Before the first connection. Services may then carry calls out on these loops. */
-  public void lend(LentLoops loops) {
-    lentLoops = loops::of;
+  public void lend(Function<EventLoop, @Nullable SocketLoop> loops) {
+    lentLoops = loops;
   }
 
   @Nullable SocketLoop asLent(EventLoop thread) {

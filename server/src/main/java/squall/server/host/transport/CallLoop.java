@@ -16,6 +16,7 @@ import squall.server.call.SocketLoop;
 /** One event loop's open calls, and the queues in which they wait to begin. */
 final class CallLoop {
   private static final int EXPIRE_MS = 25;
+  private static final int AWAKE_MS = 1_000;
   private static final int CHECK_STUCK_MS = 60_000;
 
   /** However small the heap, a browser's or a busy client's answers on their way must fit. */
@@ -36,13 +37,15 @@ final class CallLoop {
   final UnchargedMemory ofKnown;
   final Set<IncomingCall> open = new HashSet<>();
   private final Map<CallClass, CallQueue> queues = new EnumMap<>(CallClass.class);
+  private long awakeUntilMs = Long.MIN_VALUE;
   private boolean dispatchDue;
   private boolean expiryDue;
 
   CallLoop(EventLoop thread, CallGuard guard, long unsentBytes) {
     this.thread = thread;
     this.guard = guard;
-    lent = guard.asLent(thread);
+    SocketLoop own = guard.asLent(thread);
+    lent = own == null ? null : new SocketLoop(own.loop(), ms -> restUnlessNeeded(own, ms));
     unsent = new UnsentReplies(unsentBytes);
     backlog = new StreamBacklog(this, unsentBytes / 2);
     long strangersBytes = Math.max(LEAST_UNCHARGED_BYTES, unsentBytes / 8);
@@ -71,6 +74,17 @@ final class CallLoop {
   /** Any thread may call. */
   void forEachCall(Consumer<IncomingCall> action) {
     thread.execute(() -> List.copyOf(open).forEach(action));
+  }
+
+  /** It takes no rest for a while. */
+  void stayAwake() {
+    awakeUntilMs = nowMs() + AWAKE_MS;
+  }
+
+  private void restUnlessNeeded(SocketLoop sockets, long untilMs) {
+    if (nowMs() >= awakeUntilMs) {
+      sockets.restUntil().accept(untilMs);
+    }
   }
 
   /** Dispatches after the sockets have been read, so that a caller's leaving is seen first. */

@@ -71,6 +71,11 @@ final class CallQueue {
   /** A connection with this many changes in progress is heavy, though none of them waits. */
   private static final int CHANGES_OF_A_FLOOD = 96;
 
+  /**
+   * With this many in progress, the calls that a rest would leave unread could pass for a flood.
+   */
+  private static final int CHANGES_OF_A_BUSY_CALLER = CALLS_TO_PAUSE / 2;
+
   /** Heavy readers' part of their window while changes are late. */
   private static final int YIELDING_SHARE = 16;
 
@@ -124,6 +129,9 @@ final class CallQueue {
     Flow flow = flowOf(call.connection);
     if (callClass == CallClass.CHANGE && call.connection.changesInProgress >= CHANGES_OF_A_FLOOD) {
       flow.crowdedMs = call.queuedMs;
+    }
+    if (call.connection.changesInProgress >= CHANGES_OF_A_BUSY_CALLER) {
+      loop.stayAwake();
     }
     if (flow.calls.size() >= CALLS_TO_PAUSE - 1) {
       flow.crowdedMs = call.queuedMs;

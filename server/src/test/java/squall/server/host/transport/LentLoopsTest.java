@@ -47,6 +47,22 @@ class LentLoopsTest {
   }
 
   @Test
+  void aLoopStaysAwakeForACallerWhoseCallsWouldPileUp() {
+    SimulatedPort port = new SimulatedPort(100_000);
+    port.beatMs = 10;
+    ClientConnection caller = port.connect();
+    for (int perMs : new int[] {1, 3}) {
+      for (int i = 0; i < 20 * perMs; i++) {
+        port.call(caller, port.submit, () -> {}, _ -> {});
+        if (i % perMs == 0) {
+          port.passOneMs();
+        }
+      }
+      assertThat(port.wouldRest()).isEqualTo(perMs == 1);
+    }
+  }
+
+  @Test
   void aTaskThatThrowsStopsTheServer() throws Exception {
     RuntimeException bug = new IllegalStateException();
     loop.execute(

@@ -1,5 +1,6 @@
 package squall.server.host.transport;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -26,7 +27,9 @@ import squall.api.Role;
 import squall.api.SubmitReply;
 import squall.api.SubmitRequest;
 import squall.api.Token;
+import squall.platform.sim.World;
 import squall.server.call.Refusal;
+import squall.server.call.SocketLoop;
 import squall.server.host.security.TokenCheck;
 import squall.server.host.security.Tokens;
 
@@ -59,12 +62,14 @@ final class SimulatedPort {
   private final int microsPerCall;
   private long busyUntilMicros;
   private long begun;
+  private int rests;
 
   SimulatedPort(int callsPerSecond) {
     microsPerCall = 1_000_000 / callsPerSecond;
     List<Executor> services = List.of(Runnable::run);
     var guard =
         new CallGuard(new AnyToken(), services, () -> entryMs + electionMs, 1 << 30, _ -> 1 << 30);
+    guard.lend(_ -> new SocketLoop(new World(1).newLoop("unused"), _ -> rests++));
     loop = guard.attachTo(thread).loop;
   }
 
@@ -89,6 +94,13 @@ final class SimulatedPort {
 
   void after(long ms, Runnable task) {
     var _ = loop.thread.schedule(task, ms, MILLISECONDS);
+  }
+
+  /** Whether its loop would sleep through new calls, if a service asked it to. */
+  boolean wouldRest() {
+    int before = rests;
+    requireNonNull(loop.lent).restUntil().accept(0);
+    return rests > before;
   }
 
   void passOneMs() {
