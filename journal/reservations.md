@@ -35,3 +35,9 @@ On toy machines of four slots, with short jobs of 3 to 4 s (`ReservationsTest`):
 | 11 of 12 | 45 s |
 | 3 of 6, and the short jobs take 90 to 120 s | 10 minutes |
 | All 30 | Never, and at most 6 machines keep room |
+
+## Two faults that other seeds showed
+
+- A team waited for a machine with its permits together, but unused permits made its wide lane rest. Narrow jobs then took them, again and again: 7 of 16 seeds. A lane whose team waits for a machine no longer rests.
+- Each of three servers at once kept its only machine for one job, so a narrower job had none: 5 of 16 seeds. Unless the job is more urgent, the server that leads its partition now has 3 s to itself.
+  After that each server may still keep a machine for the same job. To count them across servers would take a survey, which was not built.

@@ -106,6 +106,8 @@ public final class Line extends Ranking.Member<Line> {
   private boolean awaitsOthers;
   private long offeredMs;
   private boolean permitsFarOff;
+  private boolean keepsPermits;
+  private long wantsRoomSinceMs = Long.MAX_VALUE;
 
   /** When a job last left it. */
   long leftMs;
@@ -327,6 +329,21 @@ public final class Line extends Ranking.Member<Line> {
   /** Its team's jobs run on, so no machine is to keep room for it yet. */
   public void notePermitsFarOff(boolean farOff) {
     permitsFarOff = farOff;
+  }
+
+  /** Its team is to wait for a machine, so permits that lie unused do not end its turn. */
+  public void noteKeepsPermits(boolean keeps) {
+    keepsPermits = keeps;
+  }
+
+  boolean keepsPermits() {
+    return keepsPermits;
+  }
+
+  /** For how long this server has wanted to keep a machine for it, which it does now. */
+  public long noteWantsRoom(long nowMs) {
+    wantsRoomSinceMs = Math.min(wantsRoomSinceMs, nowMs);
+    return nowMs - wantsRoomSinceMs;
   }
 
   public boolean arePermitsFarOff() {

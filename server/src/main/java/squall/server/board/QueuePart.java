@@ -63,7 +63,8 @@ public final class QueuePart {
    * permits.
    */
   public boolean isResting(LaneView lane, long nowMs) {
-    return lane.line.isUnfit(nowMs) || (use != null && use.isResting(lane, nowMs));
+    return lane.line.isUnfit(nowMs)
+        || (use != null && use.isResting(lane, nowMs) && !lane.line.keepsPermits());
   }
 
   /** Revises its lanes' claims, by what has become of its permits since the last call. */

@@ -8,6 +8,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import squall.core.proto.Shape;
 import squall.platform.Loop;
+import squall.replication.Cluster;
 import squall.server.board.Board;
 import squall.server.board.Fit;
 import squall.server.board.Line;
@@ -27,6 +28,11 @@ final class Chooser {
   /** How long a new line of wide jobs waits for a hole to turn up by itself. */
   private static final int PATIENCE_MS = 1_000;
 
+  /**
+   * Or every server would at once keep a machine for one job, and narrower ones would have none.
+   */
+  private static final int LEFT_TO_OWN_SERVER_MS = 3_000;
+
   /** Within a queue, a line is far behind if it is older by this, and by a quarter of its age. */
   private static final int FAR_OLDER_MS = 30_000;
 
@@ -40,7 +46,7 @@ final class Chooser {
   private final Loop loop;
   private final Predicate<Shape> heldBack;
   private final IntSupplier machines;
-  private final IntSupplier servers;
+  private final Cluster cluster;
   private final Reservations<ShapeGroup> reservations;
 
   Chooser(
@@ -48,7 +54,7 @@ final class Chooser {
       Loop loop,
       Predicate<Shape> heldBack,
       IntSupplier machines,
-      IntSupplier servers,
+      Cluster cluster,
       Consumer<Pull> serveAgain) {
     Consumer<Pull> unreserve = this::unreserve;
     reservations = new Reservations<>(loop, unreserve.andThen(serveAgain));
@@ -56,7 +62,7 @@ final class Chooser {
     this.board = board;
     this.loop = loop;
     this.machines = machines;
-    this.servers = servers;
+    this.cluster = cluster;
   }
 
   /** A line, and how many take turns for the pull's room, itself included. */
@@ -198,7 +204,14 @@ final class Chooser {
     if (!isFarBehind(pull, wide, narrow) && !(overlooked && !isUrgent(narrow, wide))) {
       return false;
     }
-    long wanted = Math.ceilDiv(line.available(), Math.max(1, servers.getAsInt()));
+    int servers = Math.max(1, cluster.members().size());
+    if (!isUrgent(wide, narrow)
+        && line.available() < servers
+        && line.lanes().stream().noneMatch(lane -> cluster.leadsHere(lane.partition()))
+        && line.noteWantsRoom(loop.nowMs()) < LEFT_TO_OWN_SERVER_MS) {
+      return false;
+    }
+    long wanted = Math.ceilDiv(line.available(), servers);
     long allowed =
         isUrgent(wide, narrow)
             ? wanted

@@ -115,14 +115,7 @@ public final class Dispatcher {
     maxJobsInFlight = parts.config().thresholds().jobsInFlight();
     maxBytesInFlight = Math.max(Pull.STANDING_BYTES, parts.config().bufferBytes() / 16);
     store = parts.store().health();
-    chooser =
-        new Chooser(
-            board,
-            loop,
-            store::holdsBack,
-            machines,
-            () -> parts.cluster().members().size(),
-            this::revisit);
+    chooser = new Chooser(board, loop, store::holdsBack, machines, parts.cluster(), this::revisit);
     standBys = new StandBys(board, loop, this::revisit);
     picker = new LanePicker(parts.cluster(), loop);
     store.serve(

@@ -113,6 +113,7 @@ public final class WideFits {
       watch.standingSinceMs = NEVER;
       watch.readySinceMs = NEVER;
       line.notePermitsFarOff(false);
+      line.noteKeepsPermits(false);
       line.noteUnfit(Long.MIN_VALUE);
       parts.board().setStandingBy(line, false);
     }
@@ -160,6 +161,7 @@ public final class WideFits {
     // To give its turn up again would let the team and the machine miss each other for ever.
     boolean permitsFirst = watch.readySinceMs <= nowMs - IDLE_MS;
     line.notePermitsFarOff(permitsFirst && line.sharer().room() < line.key().getShape().getSlots());
+    line.noteKeepsPermits(permitsFirst && fits);
     boolean rests =
         fits
             ? standing && !ready && !permitsFirst
