@@ -8,6 +8,7 @@
 # estimates that are off by a sigma of 0.5; and a seed. So that three cores keep up with 1,000
 # machines, jobs save every 150 s and not every 30, nobody reads, and the harness sends a quarter as
 # many jobs, which are longer and still fill the fleet. One server does, so none is restarted.
+# No job fails, since the waits for second runs do not shrink with the speed.
 set -euo pipefail
 scenario=$1 variant=$2 seed=$3
 
@@ -17,6 +18,7 @@ edits=(
   -e 's/^run = .*/&\ncheckpoint_s = 150\ncheckpoint_bytes = 64/'
   -e '/^name = "harness"/,/^$/{s/4900/1225/;s/min_s = 60/min_s = 300/}'
   -e '/^kind = "server_/,/^$/{s/^target = .*//;s/^for_s = .*//;s/^disk = .*//;s/^kind = .*/kind = "join"\ncount = 0/}'
+  -e 's/^fail = .*/fail = 0/'
   -e '/^\[readers\]/,+1d'
 )
 worst=

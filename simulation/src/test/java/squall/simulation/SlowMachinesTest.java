@@ -134,6 +134,27 @@ final class SlowMachinesTest {
     assertThat(jobs(release)).filteredOn(it -> it.getAttemptsCount() > 1).hasSize(8);
   }
 
+  /** Only it runs the less urgent jobs, so they have no fellows and show nothing. */
+  @Test
+  void workThatOnlyASlowMachineRunsDoesNotClearIt() {
+    SimWorker slow = lab.worker(8);
+    slow.slowDown(4);
+    lab.workers(7, 8);
+    lab.sim.runFor(2_000);
+    lab.submitSweep(700, new Script(10_000, 1_000, 0), it -> it.getJobBuilder().setPriority(1));
+    lab.submitSweep(900, Script.lasting(100), it -> it.getJobBuilder().setQueue("other"));
+    lab.sim.await(
+        "the other work",
+        () -> slow.started().stream().anyMatch(it -> it.getSpec().getPriority() == 0));
+    int before = slow.started().size();
+
+    lab.sim.runFor(25_000);
+
+    assertThat(slow.started().subList(before, slow.started().size()))
+        .hasSizeGreaterThan(200)
+        .allMatch(it -> it.getSpec().getPriority() == 0);
+  }
+
   @Test
   void jobsThatAreMerelyLongMoveAtMostOnce() {
     List<SimWorker> workers = lab.workers(12, 4);

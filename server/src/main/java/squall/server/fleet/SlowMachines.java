@@ -26,10 +26,8 @@ import squall.server.speed.LifeTables;
 final class SlowMachines {
   private static final int SHORTEST_CENSUS_MS = 1_000;
 
-  /** A machine with fewer jobs to show is given probes, if it has slots to spare for them. */
-  private static final int PROBES = 4;
-
-  private static final int SLOTS_FOR_PROBES = 2 * PROBES;
+  private static final int MOST_PROBES = 4;
+  private static final int SLOTS_FOR_PROBES = 2 * MOST_PROBES;
   private static final int MOST_MOVABLE = 128;
 
   private final FrontParts parts;
@@ -54,12 +52,9 @@ final class SlowMachines {
     Slowness before = session.speed().finding().slowness();
     FleetSpeed.Finding found = fleet.judge(report);
     session.speed().update(report, found);
-    boolean unproven = report.getKindsCount() < PROBES && !found.isSlow();
-    session
-        .pull()
-        .setSpeed(
-            found.slowness().getFactor(),
-            unproven && session.hello().getSlots() >= SLOTS_FOR_PROBES ? PROBES : 0);
+    boolean probed = !found.isSlow() && session.hello().getSlots() >= SLOTS_FOR_PROBES;
+    int probes = probed ? Math.clamp(report.getProbesWanted(), 0, MOST_PROBES) : 0;
+    session.pull().setSpeed(found.slowness().getFactor(), probes);
     if (fleet.isTypical(report, found)) {
       tables.add(report);
     }

@@ -19,10 +19,8 @@ final class CpuShortage {
   }
 
   /** How many times as long they take for that, or 0 with no sample. */
-  float factor() {
-    return sampledMs == 0
-        ? 0
-        : (float) Math.min(MOST_FACTOR, sampledMs / Math.max(1, sampledMs - lostMs));
+  double factor() {
+    return sampledMs == 0 ? 0 : Math.min(MOST_FACTOR, sampledMs / Math.max(1, sampledMs - lostMs));
   }
 
   long lastMs() {

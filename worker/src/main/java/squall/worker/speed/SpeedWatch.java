@@ -26,6 +26,7 @@ import squall.worker.lease.HeldLease;
  */
 public final class SpeedWatch {
   private static final int MOST_MOVABLE = 128;
+  private static final int PROBES = 4;
 
   private record Alike(String sweep, MovableJobs needs) {}
 
@@ -41,7 +42,13 @@ public final class SpeedWatch {
   /** 0 until a server asks for reports. */
   private long periodMs;
 
+  private int probesWanted = PROBES;
   private long sentMs;
+
+  // Unlike the slowness, these outlast a stream.
+  private boolean pinned;
+  private boolean wasSure;
+
   private boolean urgent;
   private boolean lastWasEmpty;
 
@@ -57,6 +64,7 @@ public final class SpeedWatch {
     TimedJob job = new TimedJob(held, lease);
     job.witness = witnesses.onStart(held, job.kind);
     running.put(held.jobId(), job);
+    probesWanted = Math.max(0, probesWanted - (lease.getProbe() ? 1 : 0));
   }
 
   /** See {@link squall.worker.Runner.Events#sampledCpu}. */
@@ -109,7 +117,7 @@ public final class SpeedWatch {
     if (!urgent && !(message.hasRenewal() && periodMs > 0 && nowMs - sentMs > periodMs * 7 / 8)) {
       return;
     }
-    SpeedReport.Builder report = SpeedReport.newBuilder();
+    SpeedReport.Builder report = SpeedReport.newBuilder().setProbesWanted(probesWanted);
     witnesses.addTo(report, nowMs);
     starvation.addTo(report, nowMs);
     if (slowness.getFactor() != 0) {
@@ -141,7 +149,7 @@ public final class SpeedWatch {
   public void onAdvice(SpeedAdvice advice) {
     Slowness before = slowness;
     slowness = advice.getSlowness();
-    if (slowness.getSure() != before.getSure()) {
+    if (slowness.getSure() != wasSure) {
       observer.onNote(
           slowness.getSure()
               ? "This machine is slow: " + SlownessText.of(slowness) + "."
@@ -149,7 +157,14 @@ public final class SpeedWatch {
     }
     if (slowness.getFactor() == 0) {
       running.values().forEach(job -> job.asked = false);
-    } else if (before.getFactor() == 0) {
+      probesWanted = PROBES;
+    }
+    if (slowness.getLate() != pinned || (slowness.getSure() && !wasSure)) {
+      pinned = slowness.getLate();
+      witnesses.pin(pinned);
+    }
+    wasSure = slowness.getSure();
+    if ((slowness.getFactor() == 0) != (before.getFactor() == 0)) {
       reportNow();
     }
     advice.getMovesList().forEach(this::obey);

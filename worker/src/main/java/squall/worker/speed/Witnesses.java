@@ -12,8 +12,9 @@ import squall.worker.lease.HeldLease;
  * The jobs whose run times show how fast this machine is: those that run, and the last that ran.
  */
 final class Witnesses {
-  private static final int MOST_RUNNING = 96;
+  private static final int MOST_RUNNING = 64;
   private static final int MOST_GONE = 32;
+  private static final int MOST_IN_ALL = 128;
 
   /** A job that has gone is remembered for so many times its run time, within these bounds. */
   private static final int REMEMBERED_TIMES = 20;
@@ -33,6 +34,7 @@ final class Witnesses {
     private long ranMs;
     private long toldMs;
     private boolean ended;
+    private boolean pinned;
     private long forgetAtMs = Long.MAX_VALUE;
 
     private Witness(HeldLease held, int kind, int submission) {
@@ -49,6 +51,9 @@ final class Witnesses {
   @Nullable Witness onStart(HeldLease held, int kind) {
     int submission = held.kind.isSweep() ? 0 : Ids.batchOf(held.jobId()).hashCode() | 1;
     if (running == MOST_RUNNING || (submission != 0 && hasOneOf(submission))) {
+      return null;
+    }
+    if (all.size() == MOST_IN_ALL && !dropOldest()) {
       return null;
     }
     running++;
@@ -73,14 +78,36 @@ final class Witnesses {
     witness.ended = ended;
     witness.forgetAtMs =
         nowMs + Math.clamp(REMEMBERED_TIMES * ranMs, LEAST_REMEMBERED_MS, MOST_REMEMBERED_MS);
-    // One that has only just gone may have started first, and the servers have yet to count it.
-    for (int i = 0; all.size() - running > MOST_GONE && i < all.size(); i++) {
+  }
+
+  private int pinnedGone() {
+    int count = 0;
+    for (Witness witness : all) {
+      count += witness.pinned && witness.held == null ? 1 : 0;
+    }
+    return count;
+  }
+
+  private boolean dropOldest() {
+    for (int i = 0; i < all.size(); i++) {
       Witness old = all.get(i);
-      if (old.held == null
-          && (old.toldMs == old.ranMs || all.size() > MOST_RUNNING + MOST_GONE - 1)) {
-        all.remove(i--);
+      if (old.held == null && !old.pinned) {
+        all.remove(i);
+        return true;
       }
     }
+    return false;
+  }
+
+  /**
+   * Keeps the present ones for their whole time, or lets them go. A slow machine gets the work that
+   * no other runs, which has no fellows and must not push out the evidence.
+   */
+  void pin(boolean pinned) {
+    List<Witness> kept =
+        all.subList(Math.max(0, all.size() - MOST_RUNNING - MOST_GONE), all.size());
+    all.forEach(witness -> witness.pinned = false);
+    kept.forEach(witness -> witness.pinned = pinned);
   }
 
   void addTo(SpeedReport.Builder report, long nowMs) {
@@ -95,6 +122,9 @@ final class Witnesses {
           .addToldMs(Ints.saturatedCast(witness.toldMs))
           .addEnded(witness.ended);
       witness.toldMs = witness.ranMs;
+    }
+    for (int extra = all.size() - running - pinnedGone() - MOST_GONE; extra > 0; extra--) {
+      var _ = dropOldest();
     }
   }
 }
