@@ -12,6 +12,7 @@ import squall.api.Limits;
  * @param outputBytes the median size of their outputs
  * @param restartMs how long one that resumes takes to load its checkpoint
  * @param hang the share of its jobs that fall silent for good where they would have ended
+ * @param hangFromMs before this time of the run, they end all the same
  */
 public record Recipe(
     int source,
@@ -21,7 +22,8 @@ public record Recipe(
     double fail,
     RunTime run,
     int restartMs,
-    double hang) {
+    double hang,
+ int hangFromMs) {
   /** Every job of a source with this median prints exactly this much. */
   public static final int LEAST_OUTPUT_BYTES = 64;
 
@@ -66,7 +68,7 @@ public record Recipe(
         + " "
         + times
         + (restartMs == 0 && hang == 0 ? "" : " " + restartMs)
-        + (hang == 0 ? "" : " " + hang);
+        + (hang == 0 ? "" : " " + hang + " " + hangFromMs);
   }
 
   static Recipe parse(String text) {
@@ -79,7 +81,8 @@ public record Recipe(
         real(words),
         runTime(words),
         words.hasNext() ? words.nextInt() : 0,
-        words.hasNext() ? real(words) : 0);
+        words.hasNext() ? real(words) : 0,
+ words.hasNext() ? words.nextInt() : 0);
   }
 
   private static RunTime runTime(Scanner words) {
