@@ -17,7 +17,7 @@ import squall.simulation.check.Truth;
  */
 public record Script(int runMs, int saveEveryMs, int failPercent, int checkpointBytes) {
   static final int SMALL_CHECKPOINT_BYTES = 120;
-  static final String HANGS = "HANGS";
+  public static final String HANGS = "HANGS";
   private static final String PROGRAM = "script";
 
   public Script(int runMs, int saveEveryMs, int failPercent) {
