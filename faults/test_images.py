@@ -102,6 +102,25 @@ class ImagesTest(WorkerTest):
             self.assertEqual(self.one.job(job)["result"]["data"], {"by": "tool of one"})
             self.assertEqual(worker.stop(signal.SIGTERM), 0, worker.log)
 
+    def await_ready(self, job: str) -> None:
+        until(lambda: "ready" in self.one.squall("logs", job).stdout, 60, "the job is ready")
+
+    def test_exec_and_files_stay_in_the_image_under_every_kind_of_worker(self) -> None:
+        view = "tool; id -u; cat /tmp/mine; [ ! -e /etc/debian_version ]; kill -0 $SQUALL_PID"
+        text = f"echo x > /tmp/mine; ln -s /etc/debian_version link; SQUALL_PID=$$; ({view}) > seen"
+        for options, under in (((), ()), (("--job-user=nobody",), ()), ((), NOBODY)):
+            worker = self.keyed_worker(*options, under=under)
+            job = self.submit("--", "sh", "-ec", f"{text}; echo ready; sleep 600")
+            self.await_ready(job)
+            seen = self.one.squall("logs", job, "--file", "seen").stdout
+            self.assertIn("tool of one", seen)
+            self.assertEqual(seen, self.one.squall("exec", job, "--", "sh", "-ec", view).stdout)
+            refused = self.one.squall("logs", job, "--file", "link", check=False)
+            self.assertEqual((2, ""), (refused.returncode, refused.stdout))
+            self.one.squall("fail", job, "--reason", "seen")
+            self.one.squall("wait", job, check=False)
+            self.assertEqual(worker.stop(signal.SIGTERM), 0, worker.log)
+
     def test_reports_that_a_job_writes_in_its_image_are_read(self) -> None:
         self.keyed_worker("--job-user=nobody")
         script = "echo 1..1 | tee a.tap; echo ok; echo not ok - crc >> a.tap"
@@ -142,7 +161,7 @@ class ImagesTest(WorkerTest):
         absent = self.submit("--", "python3")
         self.output(slow, "failed")
         self.assertIn("no such program", self.output(absent, "failed"))
-        until(lambda: "ready" in self.one.squall("logs", saver).stdout, 60, "the job is ready")
+        self.await_ready(saver)
         worker.stop(signal.SIGTERM)
         self.keyed_worker()
         self.assertEqual(self.output(saver), "saved\n")
@@ -216,7 +235,7 @@ class ImagesTest(WorkerTest):
         self.keyed_worker()
         suite = "echo ready; [ $SQUALL_ATTEMPT != 1 ] || while [ -e /version ]; do sleep 0.1; done"
         job = self.submit("--", "sh", "-c", suite + "; [ ! -e /version ]")
-        until(lambda: "ready" in self.one.squall("logs", job).stdout, 60, "the job is ready")
+        self.await_ready(job)
         next(self.host.folder.glob("sq-*/*/setup-*/root/version")).unlink()
         self.output(job, "failed")
 

@@ -10,6 +10,7 @@ from audit.check import (
     cursors,
     files,
     fleet,
+    hung_tests,
     integrations,
     leases,
     owed_cases,
@@ -32,6 +33,7 @@ def evidence(history: History) -> dict[str, float]:
         _of_machines,
         _of_resumed_tests,
         _of_owed_cases,
+        _of_hung_tests,
         _of_campaigns,
         _of_teams,
         _of_queues,
@@ -117,6 +119,19 @@ def _of_owed_cases(history: History) -> dict[str, float]:
 
 def _longest(silences: Iterator[leases.Silence]) -> float:
     return round(max((one.served_s for one in silences), default=0), 1)
+
+
+def _of_hung_tests(history: History) -> dict[str, float]:
+    tests = hung_tests.tests(history)
+    failed = [test["view"] for test in tests if test["failed_at"] is not None]
+    attempts = [one for test in tests for one in test["view"].get("attempts", [])]
+    return {
+        "tests that may hang": len(tests),
+        "of those, failed by a user": len(failed),
+        "and then cancelled": sum("result" not in view for view in failed),
+        "or recorded by another machine": sum("ranOn" in view.get("result", {}) for view in failed),
+        "silences": sum(one.get("outcome") == "OUTCOME_TIMEOUT" for one in attempts),
+    }
 
 
 def _of_campaigns(history: History) -> dict[str, float]:

@@ -34,8 +34,15 @@ class HungTestsTest(CommandCase):
         self.await_file(job)
         return job
 
+    def await_more(self, command: Process) -> None:
+        before = len(command.log)
+        self.assertTrue(eventually(lambda: len(command.log) > before + 50, 60), command.log)
+
+    def record_of(self, job: str) -> str:
+        return str(self.expect(self.user.settle("/v1/query/actions", {"selector": {"id": job}})))
+
     def token(self, *options: str) -> str:
-        name = self.scratch.name + str(len(options))
+        name = f"token-{len(options)}"
         return str(json.loads(self.squall("token", "create", name, *options, "--json"))["secret"])
 
     def test_a_silent_job_times_out_after_its_script_has_seen_it_alive(self) -> None:
@@ -68,7 +75,7 @@ class HungTestsTest(CommandCase):
         job = self.hang(f"seq 100000 > sim.log; echo $LICENCE >> sim.log; ln -s {outside} link")
         whole = "".join(f"{i}\n" for i in range(1, 100_001)) + "***\n"
         self.assertEqual(whole, self.squall("logs", job, "--file", "sim.log"))
-        self.assertNotIn("22", self.squall("logs", job, "--file", "sim.log", "--last", "4B"))
+        self.assertIn(self.squall("logs", job, "--file", "sim.log", "--last", "1K"), whole[-2048:])
         for path in ("link", outside, "../x", "missing", "."):
             self.assertEqual("", self.squall("logs", job, "--file", path, code=2))
 
@@ -78,9 +85,9 @@ class HungTestsTest(CommandCase):
         job = self.script(text)
         self.await_file("go.1")
         follower = self.cluster.spawn("follower", "logs", job, "--file", "f", "--follow")
-        self.assertTrue(eventually(lambda: follower.log() == "a\n", 60), follower.log())
+        self.assertTrue(eventually(lambda: follower.log == "a\n", 60), follower.log)
         go.touch()
-        self.assertEqual((0, "a\nb\n"), (follower.wait(), follower.log()))
+        self.assertEqual((0, "a\nb\n"), (follower.wait(), follower.log))
 
     def test_exec_passes_on_input_output_and_exit_code_and_is_on_record(self) -> None:
         job = self.hang("echo here > mark")
@@ -90,16 +97,16 @@ class HungTestsTest(CommandCase):
         self.assertEqual(
             (7, "here\nsleep\n" + lines, "***\n"), (done.returncode, done.stdout, done.stderr)
         )
-        self.assertEqual(f"@x --help\n", self.squall("exec", job, "--", "echo", "@x", "--help"))
+        self.assertEqual("@x --help\n", self.squall("exec", job, "--", "echo", "@x", "--help"))
         self.squall("exec", job, "--", "/no/such/program", code=127)
-        self.assertIn("echo @x --help", self.squall("actions", job))
+        self.assertIn("echo @x --help", self.record_of(job))
 
         self.squall("exec", job, "--", "sh", "-c", "kill $SQUALL_PID")
         self.assertTrue(self.results(job, code=1)[0]["result"]["touched"])
 
-    def test_exec_sees_no_more_than_its_job(self) -> None:
-        peek = f"cat {self.cluster.home}/cluster.json {self.cluster.home}/*.token 2>&1 | cksum"
-        job = self.hang(f"{peek} > seen")
+    def test_exec_is_confined_as_its_job_is(self) -> None:
+        peek = "id; readlink /proc/self/ns/mnt; grep -E '^(Cap|NoNewPrivs)' /proc/self/status"
+        job = self.hang(f"({peek}) > seen")
         seen = self.squall("logs", job, "--file", "seen")
         self.assertEqual(seen, self.squall("exec", job, "--", "sh", "-c", peek))
 
@@ -112,7 +119,7 @@ class HungTestsTest(CommandCase):
             (("--may", "exec", "--queue-prefix=usb"), 0, 0),
         ):
             with self.subTest(options):
-                self.assertNotIn("exec", self.squall("actions", job))
+                self.assertNotIn("exec", self.record_of(job))
                 token = ("--token", self.token(*options))
                 self.squall("logs", job, *token, "--file", "f", code=read)
                 self.squall("exec", job, *token, "--", "true", code=run)
@@ -122,42 +129,42 @@ class HungTestsTest(CommandCase):
         job = self.hang()
         self.assertIn("--no-exec", self.cluster.squall("exec", job, "--", "true").stderr)
         self.squall("fail", job, "--reason", "hung")
-        self.assertNotIn("touched", self.results(job, code=1)[0]["result"])
+        self.assertFalse(self.results(job, code=1)[0]["result"]["touched"])
 
     def test_a_command_runs_once_and_loses_nothing_while_each_server_dies(self) -> None:
         job = self.hang()
         go = self.scratch / "go"
         text = f"i=0; until [ -e {go} ]; do echo $((i += 1)); sleep 0.05; done; echo last"
         command = self.cluster.spawn("counter", "exec", job, "--", "sh", "-c", text)
-        self.assertTrue(eventually(lambda: command.log() != "", 60))
+        self.await_more(command)
         for server in self.cluster.servers:
             server.stop()
-            before = len(command.log())
-            self.assertTrue(eventually(lambda n=before: len(command.log()) > n + 50, 60))  # type: ignore[misc]
+            self.await_more(command)
             server.start()
             self.assertTrue(self.cluster.await_health(60))
         go.touch()
         self.assertEqual(0, command.wait())
-        *numbers, last = command.log().split()
+        *numbers, last = command.log.split()
         self.assertEqual(([str(i + 1) for i in range(len(numbers))], "last"), (numbers, last))
 
     def test_floods_of_output_cost_no_lease(self) -> None:
         job = self.hang()
-        flood = ("exec", job, "--", "timeout", "25", "sh", "-c", "yes | head -c 50000000; yes >&-")
+        flood = ("exec", job, "--", "timeout", "15", "yes")
         floods = [self.cluster.spawn(f"flood{i}", *flood) for i in range(4)]
         for each in floods:
-            each.wait()
+            self.assertEqual(124, each.wait())
         self.assertEqual((1, "JOB_STATE_RUNNING"), (self.read(job)["epoch"], self.read(job)["state"]))
 
     def test_fail_keeps_the_output_runs_finally_and_uses_no_retry(self) -> None:
-        job = self.hang("echo stuck", "--retries", "2", "--finally", "echo $SQUALL_OUTCOME")
+        job = self.hang("echo stuck", "--retries", "2", "--finally", f"echo $SQUALL_OUTCOME > {self.scratch}/how")
         queued = self.submit("--require", "zone=nowhere", "--", "true")
         self.squall("fail", job, code=2)
         self.squall("fail", job, queued, "--reason", "USB deadlock")
         (ended,) = self.results(job, code=1)
         result = ended["result"]
         self.assertEqual((1, "OUTCOME_ABORTED"), (ended["epoch"], result["outcome"]))
-        self.assertRegex(result["output"], r"(?s)stuck.*USB deadlock.*aborted")
+        self.assertEqual("stuck\nsquall: failed by admin: USB deadlock\n", result["output"])
+        self.assertEqual("aborted\n", (self.scratch / "how").read_text())
         self.assertIn("USB deadlock", self.squall("results", job, "--format", "junit"))
         self.await_state(queued, "queued")
         self.squall("waive", job, "--reason", "known")

@@ -10,6 +10,7 @@ from audit.tests import (
     campaign_stories,
     file_stories,
     fleet_stories,
+    hung_stories,
     job_stories,
     operator_stories,
     owing_stories,
@@ -28,6 +29,7 @@ BOOKS = (
     file_stories,
     team_stories,
     owing_stories,
+    hung_stories,
 )
 PLANTED = [(check, stories) for book in BOOKS for check, stories in book.PLANTED.items()]
 LAWFUL = [named for book in BOOKS for named in book.LAWFUL.items()]
