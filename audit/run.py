@@ -20,6 +20,7 @@ from audit.load.campaigns import Capper, Chainer, Holder, Retrier, Triager
 from audit.load.crowd import Crowd, Member
 from audit.load.deleters import Archiver, Deleter
 from audit.load.followers import CommandFollower, Follower
+from audit.load.hung_tests import Reaper
 from audit.load.integrators import Integrator
 from audit.load.json_workers import CampaignWorker, JsonWorker, Saver, SteadyWorker, Zombie
 from audit.load.large_queues import BulkWorker, Steerer
@@ -148,6 +149,7 @@ def _invite(crowd: Crowd, plan: Plan) -> list[Outsider]:
         kinds += [Waiver, *[Rerunner] * _RERUNNERS]
     if plan.fleet:
         kinds += [SuiteRunner, Reclaimer, Tester, LargeResumer if plan.files else Resumer]
+        kinds += [Reaper]
         kinds += [Mover]
     if plan.files:
         kinds += [Builder, Wrecker, Integrator, Integrator]

@@ -35,10 +35,6 @@ The outcome is `timeout`, and no new one. Every rule for timeouts then holds as 
 
 The second was chosen. The order stores a provisional result, as `--finally` does, so a next holder only records it. Any result that comes after the order becomes `Ending.Aborted`.
 
-## Measured
-
-MEASURED
-
 ## Left
 
 - No terminal for `exec`.

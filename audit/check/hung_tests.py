@@ -57,9 +57,10 @@ def silence(history: History) -> Iterator[str]:
             continue
         elif timeouts > test["retries"] + 1:
             yield f"it had too many tries: {json.dumps(test)}"
-        elif test["failed_at"] is None and state_of(view) != "cancelled":
-            if state_of(view) != "failed" or timeouts != test["retries"] + 1:
-                yield f"it should have timed out in each of its tries: {json.dumps(test)}"
+        elif test["failed_at"] is not None or state_of(view) == "cancelled":
+            continue
+        elif state_of(view) != "failed" or timeouts != test["retries"] + 1:
+            yield f"it should have timed out in each of its tries: {json.dumps(test)}"
 
 
 def owed_by_hung_tests(history: History) -> Iterator[str]:

@@ -153,10 +153,18 @@ class HungTestsTest(CommandCase):
         floods = [self.cluster.spawn(f"flood{i}", *flood) for i in range(4)]
         for each in floods:
             self.assertEqual(124, each.wait())
-        self.assertEqual((1, "JOB_STATE_RUNNING"), (self.read(job)["epoch"], self.read(job)["state"]))
+        self.assertEqual(
+            (1, "JOB_STATE_RUNNING"), (self.read(job)["epoch"], self.read(job)["state"])
+        )
 
     def test_fail_keeps_the_output_runs_finally_and_uses_no_retry(self) -> None:
-        job = self.hang("echo stuck", "--retries", "2", "--finally", f"echo $SQUALL_OUTCOME > {self.scratch}/how")
+        job = self.hang(
+            "echo stuck",
+            "--retries",
+            "2",
+            "--finally",
+            f"echo $SQUALL_OUTCOME > {self.scratch}/how",
+        )
         queued = self.submit("--require", "zone=nowhere", "--", "true")
         self.squall("fail", job, code=2)
         self.squall("fail", job, queued, "--reason", "USB deadlock")

@@ -14,7 +14,7 @@ _MACHINES = 3
 _COPIES = 4
 _SILENCE_S = 6
 
-# One that "owes" fails a case and hangs. Any later run of it leaves that case out, and exits with 0.
+# One that "owes" fails a case and hangs. A later run leaves that case out, and exits with 0.
 _SORTS = ("hangs", "prints", "saves", "fails", "owes")
 _TEST = """
 ledger=$LEDGER-$SQUALL_INDEX

@@ -197,7 +197,14 @@ final class HungJobsTest {
     lab.submitSweep(1, Lab.ENDLESS, it -> it.getJobBuilder().addReports("tap:*.tap"));
     Lease lease = leaseSuite();
     var owe = OweRequest.newBuilder().setId(lease.getJobId()).setEpoch(lease.getEpoch());
-    owe.getOwedBuilder().addCasesBuilder().setKey(7).setReading(1).addIds(1).setStanding(OwedCase.Standing.STANDING_SHOWN).getFailedBuilder().setName("adc");
+    owe.getOwedBuilder()
+        .addCasesBuilder()
+        .setKey(7)
+        .setReading(1)
+        .addIds(1)
+        .setStanding(OwedCase.Standing.STANDING_SHOWN)
+        .getFailedBuilder()
+        .setName("adc");
     assertThat(lab.code((front, caller) -> front.leases().owe(owe.build(), caller)))
         .isEqualTo(Status.Code.OK);
 
@@ -210,7 +217,9 @@ final class HungJobsTest {
             .<SubmitSweepReply>ask((front, caller) -> front.jobs().rerun(rerun.build(), caller))
             .value();
 
-    assertThat(leaseSuite().getOwed().getCasesList()).map(it -> it.getFailed().getName()).contains("adc");
+    assertThat(leaseSuite().getOwed().getCasesList())
+        .map(it -> it.getFailed().getName())
+        .contains("adc");
   }
 
   private static JobSpec.Builder hanging(JobSpec.Builder job) {

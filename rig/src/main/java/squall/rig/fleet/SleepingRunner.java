@@ -201,7 +201,9 @@ final class SleepingRunner implements Runner {
     }
 
     private boolean isHung() {
-      return behaviour.hangs() && doneMs() == behaviour.runMs() && harness.clock().nowMs() >= behaviour.recipe().hangFromMs();
+      return behaviour.hangs()
+          && doneMs() == behaviour.runMs()
+          && harness.clock().nowMs() >= behaviour.recipe().hangFromMs();
     }
 
     private int doneMs() {

@@ -23,7 +23,7 @@ public record Recipe(
     RunTime run,
     int restartMs,
     double hang,
- int hangFromMs) {
+    int hangFromMs) {
   /** Every job of a source with this median prints exactly this much. */
   public static final int LEAST_OUTPUT_BYTES = 64;
 
@@ -82,7 +82,7 @@ public record Recipe(
         runTime(words),
         words.hasNext() ? words.nextInt() : 0,
         words.hasNext() ? real(words) : 0,
- words.hasNext() ? words.nextInt() : 0);
+        words.hasNext() ? words.nextInt() : 0);
   }
 
   private static RunTime runTime(Scanner words) {

@@ -240,7 +240,7 @@ public final class ScenarioReader {
             runTime(table),
             (int) restartMs,
             table.share("hang", 0),
- table.has("hang_from_s") ? (int) pace.ms(table.positive("hang_from_s")) : 0),
+            table.has("hang_from_s") ? (int) pace.ms(table.positive("hang_from_s")) : 0),
         table.whole("env_vars", 0, MAX_ENV_VARS, 0),
         estimateSigma(table),
         sliceMs,

@@ -427,6 +427,9 @@ public final class Pull {
             .containsAll(List.of(Ability.ABILITY_REPORTS, Ability.ABILITY_OWED_CASES))) {
       return Lack.REPORTS;
     }
+    if (shape.getWatched() && !machine.getAbilitiesList().contains(Ability.ABILITY_WATCH)) {
+      return Lack.WATCH;
+    }
     if (Fit.bars(failedSetups, shape.getSetupKey())) {
       return Lack.SETUP;
     }
@@ -456,6 +459,7 @@ public final class Pull {
     EARLIER_STORE,
     IMAGES,
     REPORTS,
+    WATCH,
     SETUP,
     PLACEMENT
   }

@@ -84,6 +84,9 @@ final class Demand {
     if (shape.getReports()) {
       needed.addAll(List.of(Ability.ABILITY_REPORTS, Ability.ABILITY_OWED_CASES));
     }
+    if (shape.getWatched()) {
+      needed.add(Ability.ABILITY_WATCH);
+    }
     return needed;
   }
 

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import squall.api.Aborts;
 import squall.api.After;
 import squall.api.Attempt;
 import squall.api.CountedThings;
@@ -25,6 +26,7 @@ import squall.api.JobSpec;
 import squall.api.Limits;
 import squall.api.Machine;
 import squall.api.Outcome;
+import squall.api.Result;
 import squall.api.RunTime;
 import squall.core.filter.Fold;
 import squall.core.model.BatchIds;
@@ -66,6 +68,15 @@ public record Explainer(FrontParts parts, Finder finder, Obstacles obstacles) {
                         : finder.job(job, false).thenCompose(found -> job(job, found)));
   }
 
+  private static String howFailed(Result result) {
+    if (result.hasAbort()) {
+      return "It was " + Aborts.describe(result.getAbort());
+    }
+    return result.getOutcome() == Outcome.OUTCOME_TIMEOUT
+        ? "It timed out"
+        : "It failed with exit code " + result.getExitCode();
+  }
+
   private CompletableFuture<ExplainReply> job(JobId id, Job job) {
     return switch (job.getState()) {
       case JOB_STATE_RUNNING ->
@@ -83,8 +94,8 @@ public record Explainer(FrontParts parts, Finder finder, Obstacles obstacles) {
           completedFuture(
               because(
                   "failed",
-                  "It failed with exit code %d. `squall logs %s` shows its output."
-                      .formatted(job.getResult().getExitCode(), id)));
+                  "%s. `squall logs %s` shows its output."
+                      .formatted(howFailed(job.getResult()), id)));
       case JOB_STATE_CANCELLED ->
           completedFuture(
               because(
