@@ -1,7 +1,14 @@
 package squall.replication.log;
 
+import static java.io.OutputStream.nullOutputStream;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
 
 /** Blocks of bytes that end with their CRC-32C. */
 public final class Checksums {
@@ -21,6 +28,19 @@ public final class Checksums {
     int length = block.remaining() - Integer.BYTES;
     int from = block.position();
     return length >= 0 && (of(block.slice(from, length)) ^ salt) == block.getInt(from + length);
+  }
+
+  /** Protobuf hands its own arrays to this stream. A read-only buffer the JDK would copy first. */
+  static long of(ByteString bytes) {
+    CRC32C crc = new CRC32C();
+    try {
+      var out = CodedOutputStream.newInstance(new CheckedOutputStream(nullOutputStream(), crc), 0);
+      out.writeRawBytes(bytes);
+      out.flush();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return crc.getValue();
   }
 
   static int of(ByteBuffer bytes) {

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import squall.replication.log.Segment.Place;
 import squall.replication.wire.EntryKind;
@@ -110,9 +109,7 @@ public final class StoredEntry {
 
   private void noteCheck(ByteString whole) {
     if (check == 0 && kind == EntryKind.ENTRY_KIND_COMMAND) {
-      CRC32C crc = new CRC32C();
-      whole.asReadOnlyByteBufferList().forEach(crc::update);
-      check = 1 + (int) (crc.getValue() % CHECKS);
+      check = 1 + (int) (Checksums.of(whole) % CHECKS);
     }
   }
 

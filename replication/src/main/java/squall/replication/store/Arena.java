@@ -1,7 +1,5 @@
 package squall.replication.store;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -11,7 +9,7 @@ import java.util.List;
 
 /**
  * Bytes that are taken a few at a time and freed all together. They lie in blocks that are used
- * again, so the collector has nothing to copy. An address is a positive number.
+ * again, so the collector has nothing to copy. An address is a positive number, and what new bytes hold is arbitrary.
  */
 final class Arena {
   private static final int OFFSET_BITS = 16;
@@ -23,30 +21,40 @@ final class Arena {
   private final BlockPool pool;
   private final List<byte[]> blocks = new ArrayList<>();
 
-  /** Of the last block. */
-  private int used = BLOCK_BYTES;
+  /** The first address that is not taken. */
+  private int next = BLOCK_BYTES;
 
   Arena(BlockPool pool) {
     this.pool = pool;
   }
 
-  /** What they hold at first is arbitrary. */
+  /** Takes bytes for {@link #write} and {@link #read} alone, as they may span blocks. */
   int allocate(int length) {
-    if (length >= BLOCK_BYTES - used) {
-      blocks.add(length <= BLOCK_BYTES ? pool.take() : new byte[length]);
-      checkState(blocks.size() < 1 << (Integer.SIZE - 1 - OFFSET_BITS), "an arena is full");
-      used = 0;
+    int address = next;
+    next = Math.addExact(next, length);
+    while ((long) (blocks.size() + 1) * BLOCK_BYTES < next) {
+      blocks.add(pool.take());
     }
-    int address = blocks.size() << OFFSET_BITS | used;
-    used += length;
     return address;
+  }
+
+  /** Takes bytes that lie in one block, which may be larger than the usual for their sake. */
+  int allocateTogether(int length) {
+    if (offset(next) + length > BLOCK_BYTES) {
+      next = Math.multiplyExact(blocks.size() + 1, BLOCK_BYTES);
+    }
+    if (length <= BLOCK_BYTES) {
+      return allocate(length);
+    }
+    blocks.add(new byte[length]);
+    return allocate(BLOCK_BYTES);
   }
 
   /** Nothing can be read afterwards. */
   void free() {
     blocks.stream().filter(block -> block.length == BLOCK_BYTES).forEach(pool::giveBack);
     blocks.clear();
-    used = BLOCK_BYTES;
+    next = BLOCK_BYTES;
   }
 
   int getInt(int address) {
@@ -58,11 +66,23 @@ final class Arena {
   }
 
   void write(int address, byte[] bytes) {
-    System.arraycopy(bytes, 0, block(address), offset(address), bytes.length);
+    for (int done = 0; done < bytes.length; ) {
+      int at = address + done;
+      int count = Math.min(bytes.length - done, block(at).length - offset(at));
+      System.arraycopy(bytes, done, block(at), offset(at), count);
+      done += count;
+    }
   }
 
   byte[] read(int address, int length) {
-    return Arrays.copyOfRange(block(address), offset(address), offset(address) + length);
+    byte[] bytes = new byte[length];
+    for (int done = 0; done < length; ) {
+      int at = address + done;
+      int count = Math.min(length - done, block(at).length - offset(at));
+      System.arraycopy(block(at), offset(at), bytes, done, count);
+      done += count;
+    }
+    return bytes;
   }
 
   /** As unsigned bytes. */

@@ -6,7 +6,7 @@ import java.util.Deque;
 
 /** The spare blocks of a server's {@link Arena}s. Any loop may use it. */
 public final class BlockPool {
-  private static final int MOST_SPARE = (32 << 20) / Arena.BLOCK_BYTES;
+  private static final int MOST_SPARE = (64 << 20) / Arena.BLOCK_BYTES;
 
   /** Read as a length or an address, four of these are negative, so a stale reader fails. */
   private static final byte POISON = (byte) 0xa5;

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The last write to each of some keys. They outlive several collections, each of which would copy
- * every object, so keys and small values lie in an {@link Arena}. A key's <em>record</em> there is
+ * every object, so keys and values lie in an {@link Arena}. A key's <em>record</em> there is
  * found by hash, and only a scan puts records in order.
  */
 final class Writes {
@@ -22,13 +22,10 @@ final class Writes {
   private static final int VALUE_LENGTH = VALUE + Integer.BYTES;
   private static final int KEY = VALUE_LENGTH + Integer.BYTES;
 
-  // In place of a value's length: the key is deleted; VALUE is a place in `outside`; no write.
+  // In place of a value's length: the key is deleted; VALUE is a place in `later`; no write.
   private static final int DELETED = -1;
-  private static final int OUTSIDE = -2;
+  private static final int LATER = -2;
   private static final int FORGOTTEN = -3;
-
-  /** A larger value would cost more to copy than to keep. */
-  private static final int LARGEST_INSIDE = Arena.BLOCK_BYTES / 8;
 
   /** About what a key takes beyond its bytes, here and in the store's own buffer. */
   static final int BYTES_FOR_A_KEY = 112;
@@ -38,16 +35,13 @@ final class Writes {
   private final Arena arena;
   private final KeyOrder order;
 
-  /** Each is a large value's bytes, a {@link Later}, or null once it has been replaced. */
-  private final List<@Nullable Object> outside = new ArrayList<>();
+  private final List<Supplier<byte[]>> later = new ArrayList<>();
 
   /** Open addressing. A slot has a key's hash in its high half, and its record in the low. */
   private long[] slots = new long[FIRST_SLOTS];
 
   private int count;
   private long bytes;
-
-  private record Later(Supplier<byte[]> value) {}
 
   Writes(BlockPool pool) {
     arena = new Arena(pool);
@@ -75,20 +69,12 @@ final class Writes {
     int place = arena.getInt(record + VALUE);
     return switch (length) {
       case DELETED -> null;
-      case OUTSIDE ->
-          outside.get(place) instanceof Later later
-              ? later.value.get()
-              : (byte[]) outside.get(place);
+      case LATER -> later.get(place).get();
       default -> arena.read(place, length);
     };
   }
 
   void put(byte[] key, byte[] value) {
-    if (value.length > LARGEST_INSIDE) {
-      putOutside(key, value);
-      bytes += value.length;
-      return;
-    }
     int record = recordFor(key);
     if (valueLength(record) < value.length) {
       arena.setInt(record + VALUE, arena.allocate(value.length));
@@ -99,7 +85,10 @@ final class Writes {
   }
 
   void putLater(byte[] key, Supplier<byte[]> value) {
-    putOutside(key, new Later(value));
+    int record = recordFor(key);
+    arena.setInt(record + VALUE, later.size());
+    arena.setInt(record + VALUE_LENGTH, LATER);
+    later.add(value);
   }
 
   void delete(byte[] key) {
@@ -108,13 +97,7 @@ final class Writes {
 
   /** Forgets the writes to the keys in [from, to). */
   void forget(byte[] from, byte[] to) {
-    order.remove(
-        from,
-        to,
-        record -> {
-          releaseOutside(record);
-          arena.setInt(record + VALUE_LENGTH, FORGOTTEN);
-        });
+    order.remove(from, to, record -> arena.setInt(record + VALUE_LENGTH, FORGOTTEN));
   }
 
   /** The first key from, or after, this one. One at or past {@code to} may be missed. */
@@ -139,16 +122,9 @@ final class Writes {
     slots = new long[FIRST_SLOTS];
     count = 0;
     bytes = 0;
-    outside.clear();
+    later.clear();
     order.clear();
     arena.free();
-  }
-
-  private void putOutside(byte[] key, Object value) {
-    int record = recordFor(key);
-    arena.setInt(record + VALUE, outside.size());
-    arena.setInt(record + VALUE_LENGTH, OUTSIDE);
-    outside.add(value);
   }
 
   /** For a write that the caller must finish. */
@@ -165,26 +141,18 @@ final class Writes {
       order.add(key, record);
     } else if (valueLength(record) == FORGOTTEN) {
       order.add(key, record);
-    } else {
-      releaseOutside(record);
     }
     return record;
   }
 
   private int newRecord(byte[] key) {
-    int record = arena.allocate(KEY + key.length);
+    // One more, so that even an empty key has its address in that block.
+    int record = arena.allocateTogether(KEY + key.length + 1);
     arena.setInt(record + KEY_LENGTH, key.length);
     arena.setInt(record + VALUE_LENGTH, DELETED);
     arena.write(record + KEY, key);
     bytes += BYTES_FOR_A_KEY + key.length;
     return record;
-  }
-
-  private void releaseOutside(int record) {
-    if (valueLength(record) == OUTSIDE
-        && outside.set(arena.getInt(record + VALUE), null) instanceof byte[] value) {
-      bytes -= value.length;
-    }
   }
 
   /** The one that has the key, or else the free one where it belongs. */

@@ -141,7 +141,7 @@ class BufferedKeyspaceTest {
     byte[] other = key();
     int kind = random.nextInt(20);
     if (kind < 14) {
-      byte[] value = new byte[random.nextInt(kind == 0 ? 20_000 : 6)];
+      byte[] value = new byte[random.nextInt(kind == 0 ? 150_000 : 6)];
       random.nextBytes(value);
       if (kind == 1) {
         keyspace.putLater(key, () -> value);
