@@ -428,6 +428,11 @@ public final class Batch {
   }
 
   public LaneKey laneKey(Bucket.Kind kind) {
+    boolean usual = !keptApart && earlierStores.neededBy(kind.storedCheckpoint()).isEmpty();
+    return usual ? settings().laneKey(kind, this::newLaneKey) : newLaneKey(kind);
+  }
+
+  private LaneKey newLaneKey(Bucket.Kind kind) {
     Shape shape = settings().shape();
     if (traits.rowSettings) {
       shape = shape.toBuilder().setSlots(kind.slots()).setMemoryMib(kind.memoryMib()).build();

@@ -1,14 +1,17 @@
 package squall.core.state.batch;
 
 import com.google.protobuf.ByteString;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import squall.api.JobSpec;
 import squall.core.model.Parameters;
 import squall.core.model.Shapes;
 import squall.core.model.Templates;
 import squall.core.proto.BatchHeader;
+import squall.core.proto.LaneKey;
 import squall.core.proto.Shape;
 import squall.core.proto.SweepDefinition;
+import squall.core.state.queue.Bucket;
 
 /** A batch's header, and what follows from it. Each such thing is worked out when first wanted. */
 public final class BatchSettings {
@@ -19,6 +22,8 @@ public final class BatchSettings {
 
   private @Nullable Shape shape;
   private @Nullable ByteString sharedSpec;
+  private Bucket.@Nullable Kind laneKind;
+  private @Nullable LaneKey laneKey;
   private long leaseBytesAtMost;
   private long columnBytes;
 
@@ -31,6 +36,15 @@ public final class BatchSettings {
       shape = Shapes.of(header.getSpec());
     }
     return shape;
+  }
+
+  /** The last key is kept, since most of its jobs have the same, and a new one is slow to hash. */
+  LaneKey laneKey(Bucket.Kind kind, Function<Bucket.Kind, LaneKey> make) {
+    if (laneKey == null || !kind.equals(laneKind)) {
+      laneKey = make.apply(kind);
+      laneKind = kind;
+    }
+    return laneKey;
   }
 
   /** For single jobs: all of their spec that they share, serialized, with the variables last. */

@@ -44,7 +44,10 @@ public final class Batches {
   private static final int RECENT = 2_048;
 
   /** Past this many changed batches, the first to have changed is written ahead of the save. */
-  private static final int MAX_DIRTY = 256;
+  private static final int MAX_DIRTY = 2_048;
+
+  /** As many as a save may write at once, or a step toward one. */
+  private static final int DIRTY_IN_SLICE = 256;
 
   /** One that takes more memory is too slow to write so often, and waits for the save. */
   private static final int LARGE_BATCH_BYTES = 16 << 10;
@@ -75,6 +78,7 @@ public final class Batches {
   private final StartedJobs started = new StartedJobs();
   private final SettingsCache settings;
   private final long cacheBytes;
+  private int mostDirty = MAX_DIRTY;
   private long activeBytes;
   private long recentBytes;
   private long pinnedSinceSaveBytes;
@@ -357,7 +361,7 @@ public final class Batches {
 
   /** Only between entries, since batches may leave memory. */
   public void writeOldest() {
-    while (dirty.size() > MAX_DIRTY) {
+    while (dirty.size() > mostDirty) {
       Batch batch = dirty.remove();
       if (batch.countedBytes >= LARGE_BATCH_BYTES) {
         dirtyAndLarge.add(batch);
@@ -368,7 +372,15 @@ public final class Batches {
     }
   }
 
+  /** A step toward a save, between entries. Returns whether no more than a slice is left for it. */
+  public boolean writeAhead() {
+    mostDirty = Math.max(DIRTY_IN_SLICE, Math.min(mostDirty, dirty.size()) - DIRTY_IN_SLICE);
+    writeOldest();
+    return mostDirty == DIRTY_IN_SLICE;
+  }
+
   public void save() {
+    mostDirty = MAX_DIRTY;
     dirtyAndLarge.forEach(this::write);
     dirtyAndLarge.clear();
     dirty.forEach(this::write);

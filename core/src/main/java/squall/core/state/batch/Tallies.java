@@ -3,7 +3,9 @@ package squall.core.state.batch;
 import com.google.protobuf.ByteString;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import squall.api.Counts;
 import squall.core.model.Codecs;
@@ -25,9 +27,15 @@ public final class Tallies {
   /** No queue has this name. */
   private static final String ALL = "";
 
+  private static final int KEPT = 2_048;
+
   private final Store store;
   private final boolean complete;
-  private final Map<String, Counts.Builder> unsaved = new HashMap<>();
+
+  /** By queue: the unsaved counts, and some saved ones, which are likely to change again. */
+  private final Map<String, Counts.Builder> known = new HashMap<>();
+
+  private final Set<String> unsaved = new HashSet<>();
 
   /** Unless they are complete they are not kept. */
   public Tallies(Store store, boolean complete) {
@@ -50,7 +58,7 @@ public final class Tallies {
   void update(Batch batch, Counts now) {
     if (complete) {
       for (String name : new String[] {ALL, batch.queue()}) {
-        replace(unsaved.computeIfAbsent(name, this::stored), batch.tallied, now);
+        replace(change(name), batch.tallied, now);
       }
       batch.tallied = now;
     }
@@ -61,22 +69,31 @@ public final class Tallies {
     if (complete) {
       Counts before = current(queue).build();
       for (String name : new String[] {ALL, queue}) {
-        replace(unsaved.computeIfAbsent(name, this::stored), before, allCancelled(before));
+        replace(change(name), before, allCancelled(before));
       }
       active.forEach(batch -> batch.tallied = allCancelled(batch.tallied));
     }
   }
 
   void save() {
-    unsaved.forEach(
-        (name, counts) -> {
-          if (counts.getTotal() == 0) {
-            store.delete(key(name));
-          } else {
-            store.put(key(name), counts.build().toByteArray());
-          }
-        });
+    for (String name : unsaved) {
+      Counts counts = current(name).build();
+      if (counts.getTotal() == 0) {
+        store.delete(key(name));
+        known.remove(name);
+      } else {
+        store.put(key(name), counts.toByteArray());
+      }
+    }
     unsaved.clear();
+    if (known.size() > KEPT) {
+      known.clear();
+    }
+  }
+
+  private Counts.Builder change(String queue) {
+    unsaved.add(queue);
+    return known.computeIfAbsent(queue, this::stored);
   }
 
   /** Of one queue, or with an empty name of all. Stored counts take a running job for queued. */
@@ -123,8 +140,8 @@ public final class Tallies {
   }
 
   private Counts.Builder current(String queue) {
-    Counts.Builder changed = unsaved.get(queue);
-    return changed == null ? stored(queue) : changed.clone();
+    Counts.Builder counts = known.get(queue);
+    return counts == null ? stored(queue) : counts.clone();
   }
 
   private Counts.Builder stored(String queue) {

@@ -1,7 +1,6 @@
 package squall.core.state.queue;
 
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
+import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
 import java.util.function.Consumer;
 
 /** Which keys changed last, so that a server can be told only what is new. It is not replicated. */
@@ -9,7 +8,7 @@ final class ChangeLog<K> {
   /** Beyond as many as there are keys, so that all are told again only if that is shorter. */
   private static final int KEPT = 8_192;
 
-  private final SequencedMap<K, Long> versions = new LinkedHashMap<>();
+  private final Object2LongLinkedOpenHashMap<K> versions = new Object2LongLinkedOpenHashMap<>();
 
   /** Changes up to this version may have been forgotten. */
   private long floor;
@@ -19,9 +18,9 @@ final class ChangeLog<K> {
   }
 
   void touch(K key, long version, int keys) {
-    versions.putLast(key, version);
+    versions.putAndMoveToLast(key, version);
     while (versions.size() > KEPT + keys) {
-      floor = versions.pollFirstEntry().getValue();
+      floor = versions.removeFirstLong();
     }
   }
 
@@ -30,8 +29,13 @@ final class ChangeLog<K> {
   }
 
   void forEachAfter(long version, Consumer<K> visitor) {
-    for (var change : versions.reversed().entrySet()) {
-      if (change.getValue() <= version) {
+    if (versions.isEmpty()) {
+      return;
+    }
+    var entries = versions.object2LongEntrySet();
+    for (var changes = entries.fastIterator(entries.last()); changes.hasPrevious(); ) {
+      var change = changes.previous();
+      if (change.getLongValue() <= version) {
         return;
       }
       visitor.accept(change.getKey());
