@@ -66,6 +66,7 @@ final class WriteAheadTest {
       partition.apply(results);
     }
     assertThat(partition.count(Scope.newBuilder()).getSucceeded()).isEqualTo(5_000);
+    while (!partition.steady.prepareSave(0)) {}
     Map<byte[], byte[]> before = new TreeMap<>(partition.steady.store.keys);
 
     partition.steady.restart(0);

@@ -62,8 +62,9 @@ public final class JobScripts {
 
   /** Such a text cannot be sent as it is, so its comments and strings are spared. */
   private static void findFaults(String name, String text, boolean isShell, List<TextFault> found) {
-    boolean isPlain = CharMatcher.ascii().matchesAllOf(text) && text.indexOf('\n') < 0;
-    if ((!isShell || isPlain) && !OtherSchedulers.mayUseIndex(text)) {
+    boolean mayBeFaulty =
+        isShell && (text.contains("\n") || !CharMatcher.ascii().matchesAllOf(text));
+    if (!mayBeFaulty && !OtherSchedulers.mayUseIndex(text)) {
       return;
     }
     Script script = new Script(name, text, isShell);

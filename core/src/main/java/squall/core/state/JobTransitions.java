@@ -1,6 +1,7 @@
 package squall.core.state;
 
 import com.google.common.base.Preconditions;
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -517,7 +518,7 @@ public final class JobTransitions {
     boolean succeeded = verdict.getOutcome() == Outcome.OUTCOME_SUCCEEDED;
     if (succeeded) {
       boolean flaky =
-          hasFailedBefore(job) || attempts.of(job).stream().anyMatch(Attempt::getFailedUnheard);
+          hasFailedBefore(job) || Iterables.any(attempts.of(job), Attempt::getFailedUnheard);
       batch.addSucceeded(job.index, flaky, Exits.testedNothing(verdict));
     } else {
       batch.addFailed(job.index);

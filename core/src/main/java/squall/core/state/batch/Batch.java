@@ -74,6 +74,9 @@ public final class Batch {
   private static final RoaringBitmap ONLY_JOB = RoaringBitmap.bitmapOf(0);
   private static final Counts ONE_QUEUED = Counts.newBuilder().setTotal(1).setQueued(1).build();
 
+  /** Where a partition keeps the rest of all its batches. */
+  public record Home(SettingsCache settings, StartedJobs started) {}
+
   /** The few settings that are needed too often to be looked up. */
   private record Traits(
       String queue,
@@ -164,13 +167,11 @@ public final class Batch {
   /** Its {@link #footprint} when {@link Batches} last counted it. */
   int countedBytes;
 
-  private final SettingsCache cache;
+  private final Home home;
   private final Traits traits;
 
   /** Its header, if that is small for its jobs. Each write of its progress needs it. */
   final byte @Nullable [] headerBytes;
-
-  private final StartedJobs startedJobs;
 
   /** Worked out when first wanted. */
   private @Nullable RoaringBitmap all;
@@ -180,12 +181,10 @@ public final class Batch {
       long id,
       BatchHeader header,
       BatchProgress progress,
-      SettingsCache cache,
-      StartedJobs startedJobs) {
-    this.startedJobs = startedJobs;
+      Home home) {
+    this.home = home;
     this.id = id;
-    this.cache = cache;
-    JobSpec spec = cache.add(id, header).header.getSpec();
+    JobSpec spec = home.settings.add(id, header).header.getSpec();
     int cap = header.getSweep().getOptions().getMaxRunning();
     boolean estimates = Lengths.areGiven(header.getSweep().getOptions());
     traits =
@@ -313,7 +312,7 @@ public final class Batch {
   }
 
   public BatchSettings settings() {
-    return cache.of(this);
+    return home.settings.of(this);
   }
 
   public JobSpec spec() {
@@ -649,12 +648,12 @@ public final class Batch {
 
   /** Null unless that job has been granted and has not ended. */
   public @Nullable Started started(int index) {
-    return hasStarted() ? startedJobs.find(id, index) : null;
+    return hasStarted() ? home.started.find(id, index) : null;
   }
 
   /** All such jobs. Never rely on their order. */
   public List<Started> started() {
-    return startedJobs.of(this);
+    return home.started.of(this);
   }
 
   public boolean hasStarted() {

@@ -76,7 +76,7 @@ public final class Batches {
   private final Queue<Batch> dirty = new ArrayDeque<>();
   private final List<Batch> dirtyAndLarge = new ArrayList<>();
   private final StartedJobs started = new StartedJobs();
-  private final SettingsCache settings;
+  private final Batch.Home home;
   private final long cacheBytes;
   private int mostDirty = MAX_DIRTY;
   private long activeBytes;
@@ -88,7 +88,7 @@ public final class Batches {
   public Batches(Store store, Tallies tallies, PendingQueueActions queueActions, long cacheBytes) {
     this.cacheBytes = cacheBytes;
     this.store = store;
-    settings = new SettingsCache(store, cacheBytes);
+    home = new Batch.Home(new SettingsCache(store, cacheBytes), started);
     this.tallies = tallies;
     this.queueActions = queueActions;
   }
@@ -153,7 +153,7 @@ public final class Batches {
   public Batch create(long id, BatchHeader header, BatchProgress progress) {
     boolean small = header.getSerializedSize() <= SMALL_HEADER_BYTES;
     BatchProgress first = small ? progress.toBuilder().setHeader(header).build() : progress;
-    Batch batch = new Batch(id, header, first, settings, started);
+    Batch batch = new Batch(id, header, first, home);
     if (!small) {
       store.put(TableKeys.header(id), header.toByteArray());
     }
@@ -448,7 +448,7 @@ public final class Batches {
             : Codecs.parse(
                 BatchHeader.parser(),
                 Objects.requireNonNull(headers.apply(id), "A batch's header is missing"));
-    Batch batch = new Batch(id, header, progress, settings, started);
+    Batch batch = new Batch(id, header, progress, home);
     queueActions.catchUp(batch);
     addRecent(batch);
     return batch;

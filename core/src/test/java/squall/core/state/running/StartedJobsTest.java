@@ -237,7 +237,6 @@ final class StartedJobsTest {
         id,
         BatchHeader.getDefaultInstance(),
         BatchProgress.getDefaultInstance(),
-        new SettingsCache(new MemoryStore(), 1 << 20),
-        table);
+        new Batch.Home(new SettingsCache(new MemoryStore(), 1 << 20), table));
   }
 }
