@@ -346,7 +346,9 @@ public final class Partition {
 
   /** Does a slice of the next {@link #save}, and returns whether that will now be quick. */
   public boolean prepareSave(long through) {
-    return state.checkpoints.moveSome(through) && state.started.writeAhead() && state.batches.writeAhead();
+    return state.checkpoints.moveSome(through)
+        && state.started.writeAhead()
+        && state.batches.writeAhead();
   }
 
   /** Puts all that it needs into the store, and stops referring to entries up to the one given. */

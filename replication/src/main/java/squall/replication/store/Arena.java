@@ -9,7 +9,8 @@ import java.util.List;
 
 /**
  * Bytes that are taken a few at a time and freed all together. They lie in blocks that are used
- * again, so the collector has nothing to copy. An address is a positive number, and what new bytes hold is arbitrary.
+ * again, so the collector has nothing to copy. An address is a positive number, and what new bytes
+ * hold is arbitrary.
  */
 final class Arena {
   private static final int OFFSET_BITS = 16;

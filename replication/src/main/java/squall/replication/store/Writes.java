@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The last write to each of some keys. They outlive several collections, each of which would copy
- * every object, so keys and values lie in an {@link Arena}. A key's <em>record</em> there is
- * found by hash, and only a scan puts records in order.
+ * every object, so keys and values lie in an {@link Arena}. A key's <em>record</em> there is found
+ * by hash, and only a scan puts records in order.
  */
 final class Writes {
   static final int NONE = KeyOrder.NONE;

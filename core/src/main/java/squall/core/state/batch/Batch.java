@@ -80,6 +80,8 @@ public final class Batch {
   /** The few settings that are needed too often to be looked up. */
   private record Traits(
       String queue,
+      String submittedBy,
+      boolean holdsHeader,
       int slots,
       int cap,
       boolean estimates,
@@ -91,9 +93,6 @@ public final class Batch {
       List<ScarceThings.Need> things) {}
 
   public final long id;
-
-  /** Its header is stored with its progress, not under a key of its own. */
-  final boolean holdsHeader;
 
   public final long journalStart;
 
@@ -177,11 +176,7 @@ public final class Batch {
   private @Nullable RoaringBitmap all;
 
   /** It gives its header to the cache, and asks there from then on. */
-  public Batch(
-      long id,
-      BatchHeader header,
-      BatchProgress progress,
-      Home home) {
+  public Batch(long id, BatchHeader header, BatchProgress progress, Home home) {
     this.home = home;
     this.id = id;
     JobSpec spec = home.settings.add(id, header).header.getSpec();
@@ -191,6 +186,8 @@ public final class Batch {
         TRAITS.intern(
             new Traits(
                 spec.getQueue(),
+                header.getSubmittedBy(),
+                progress.hasHeader(),
                 Math.max(1, spec.getSlots()),
                 cap,
                 estimates,
@@ -200,10 +197,9 @@ public final class Batch {
                 header.hasSweep() && !Shapes.imageTemplate(spec).isEmpty(),
                 spec.getPool().isEmpty() ? "" : PoolKeys.of(spec.getPool()),
                 ScarceThings.of(spec.getRequireMap(), spec.getUseMap(), spec.getPool())));
-    holdsHeader = progress.hasHeader();
     total = progress.getTotal();
     deleted = indexes(progress.getDeleted());
-    boolean small = holdsHeader && header.getSerializedSize() / HEADER_BYTES_FOR_A_JOB < total;
+    boolean small = holdsHeader() && header.getSerializedSize() / HEADER_BYTES_FOR_A_JOB < total;
     headerBytes = small ? header.toByteArray() : null;
     journalStart = progress.getJournalStart();
     blocked = progress.getBlocked();
@@ -276,7 +272,7 @@ public final class Batch {
           UnknownFieldSet.newBuilder()
               .addField(BatchProgress.HEADER_FIELD_NUMBER, field.build())
               .build());
-    } else if (holdsHeader) {
+    } else if (holdsHeader()) {
       progress.setHeader(header());
     }
     for (Bucket bucket : buckets) {
@@ -367,6 +363,15 @@ public final class Batch {
     found.or(RoaringBitmap.and(indexes, succeeded));
     found.or(RoaringBitmap.and(indexes, failed));
     return found;
+  }
+
+  /** Whether its header is stored with its progress, and not under a key of its own. */
+  boolean holdsHeader() {
+    return traits.holdsHeader;
+  }
+
+  public String submittedBy() {
+    return traits.submittedBy;
   }
 
   public String queue() {

@@ -236,7 +236,7 @@ public final class Batches {
     batch.dirty = false;
     unpin(batch);
     removeRecent(batch.id);
-    if (!batch.holdsHeader) {
+    if (!batch.holdsHeader()) {
       store.delete(TableKeys.header(batch.id));
     }
     store.delete(TableKeys.progress(batch.id));

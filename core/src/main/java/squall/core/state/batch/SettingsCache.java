@@ -60,9 +60,9 @@ public final class SettingsCache {
     if (batch.headerBytes != null) {
       return Codecs.parse(BatchHeader.parser(), batch.headerBytes);
     }
-    byte[] key = batch.holdsHeader ? TableKeys.progress(batch.id) : TableKeys.header(batch.id);
+    byte[] key = batch.holdsHeader() ? TableKeys.progress(batch.id) : TableKeys.header(batch.id);
     byte[] stored = Objects.requireNonNull(store.get(key), "A batch's header is missing");
-    return batch.holdsHeader
+    return batch.holdsHeader()
         ? Codecs.parse(BatchProgress.parser(), stored).getHeader()
         : Codecs.parse(BatchHeader.parser(), stored);
   }

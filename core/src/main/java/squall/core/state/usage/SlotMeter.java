@@ -61,7 +61,7 @@ public final class SlotMeter {
   private final StartedJobs started;
   private final List<Ledger> ledgers;
 
-  /** For each batch with running jobs. */
+  /** For each batch with running jobs, unless it is a lone job: there may be a million of those. */
   private final Long2ObjectMap<Account[]> accounts = new Long2ObjectOpenHashMap<>();
 
   private long hour;
@@ -113,10 +113,8 @@ public final class SlotMeter {
 
   /** Counts an attempt in or out, after its batch has. */
   public void countRunning(Started job, QueueState queue, int change) {
-    Account[] own = accounts.get(job.batch.id);
-    if (own == null) {
-      own = open(job.batch, queue);
-    }
+    Account[] own = accountsOf(job);
+    own[BY_QUEUE].queue = queue;
     for (Account account : own) {
       account.count(job, change);
     }
@@ -125,14 +123,15 @@ public final class SlotMeter {
     }
   }
 
-  private Account[] open(Batch batch, QueueState queue) {
+  private Account[] open(Batch batch) {
     Account[] own = {
-      ledgers.get(BY_QUEUE).open(queue.name),
+      ledgers.get(BY_QUEUE).open(batch.queue()),
       ledgers.get(BY_SWEEP).open(batch.usage == null ? "" : BatchIds.sweepText(batch.id)),
-      ledgers.get(BY_SUBMITTER).open(batch.header().getSubmittedBy())
+      ledgers.get(BY_SUBMITTER).open(batch.submittedBy())
     };
-    own[BY_QUEUE].queue = queue;
-    accounts.put(batch.id, own);
+    if (batch.usage != null || batch.total > 1) {
+      accounts.put(batch.id, own);
+    }
     return own;
   }
 
@@ -349,6 +348,7 @@ public final class SlotMeter {
   }
 
   private Account[] accountsOf(Started job) {
-    return Objects.requireNonNull(accounts.get(job.batch.id));
+    Account[] own = accounts.get(job.batch.id);
+    return own != null ? own : open(job.batch);
   }
 }
