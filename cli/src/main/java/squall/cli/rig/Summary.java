@@ -152,7 +152,7 @@ final class Summary {
   }
 
   private static String latency(Report.Latency it) {
-    return spread(new Report.Spread(it.p50(), it.p99(), it.max()))
+    return spread(new Report.Spread(it.p50(), it.p90(), it.p99(), it.max()))
         + ", worst window's p99 "
         + number(it.worstWindowP99());
   }

@@ -70,7 +70,7 @@ final class Latencies {
             .max(Double::compare)
             .orElse(null);
     Report.Spread spread = all.inMs();
-    return new Report.Latency(spread.p50(), spread.p99(), spread.max(), worst);
+    return new Report.Latency(spread.p50(), spread.p90(), spread.p99(), spread.max(), worst);
   }
 
   private static boolean isExcused(long window, long faultMs) {

@@ -93,11 +93,13 @@ public record Report(
   public record Flood(String kind, Calls calls) {}
 
   /** Percentiles. */
-  public record Spread(@Nullable Double p50, @Nullable Double p99, @Nullable Double max) {}
+  public record Spread(
+      @Nullable Double p50, @Nullable Double p90, @Nullable Double p99, @Nullable Double max) {}
 
   /** Times from the moment that a call was due. */
   public record Latency(
       @Nullable Double p50,
+      @Nullable Double p90,
       @Nullable Double p99,
       @Nullable Double max,
       @Nullable Double worstWindowP99) {}
@@ -124,6 +126,7 @@ public record Report(
       Spread waitS,
       Spread savedAfterMs,
       Spread endedAfterMs,
+      Spread resultS,
       @Nullable Double lastResultS) {}
 
   /** What one server used, and the longest that it took to serve again after a fault. */

@@ -29,11 +29,11 @@ final class Samples {
   }
 
   Report.Spread inMs() {
-    return new Report.Spread(percentileMs(50), percentileMs(99), percentileMs(100));
+    return new Report.Spread(percentileMs(50), percentileMs(90), percentileMs(99), percentileMs(100));
   }
 
   Report.Spread inSeconds() {
-    return new Report.Spread(seconds(50), seconds(99), seconds(100));
+    return new Report.Spread(seconds(50), seconds(90), seconds(99), seconds(100));
   }
 
   private @Nullable Double seconds(double percent) {

@@ -151,6 +151,9 @@ public final class Scorekeeper implements Findings {
     SourceTally tally = sources.get(source);
     tally.ended++;
     tally.lastResultMs = Math.max(tally.lastResultMs, withResult ? atMs : -1);
+    if (withResult) {
+      tally.resultTimes.add(atMs);
+    }
     curves.wantedSlots.change(atMs, -tally.source.slots());
     curves.unfinished.change(atMs, -1);
   }

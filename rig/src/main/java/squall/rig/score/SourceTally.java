@@ -16,6 +16,10 @@ final class SourceTally {
   final Samples waits = new Samples();
   final Samples saves = new Samples();
   final Samples results = new Samples();
+
+  /** When each result came, from the run's start. */
+  final Samples resultTimes = new Samples();
+
   final long[] slotMsByQueue;
 
   /** The same, with warm-up and drain. */
@@ -87,6 +91,6 @@ final class SourceTally {
   Report.Source report() {
     Double lastResultS = lastResultMs < 0 ? null : lastResultMs / 1000.0;
     return new Report.Source(
-        accepted, refused, ended, waits.inSeconds(), saves.inMs(), results.inMs(), lastResultS);
+        accepted, refused, ended, waits.inSeconds(), saves.inMs(), results.inMs(), resultTimes.inSeconds(), lastResultS);
   }
 }

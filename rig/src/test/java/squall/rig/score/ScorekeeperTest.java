@@ -74,6 +74,10 @@ class ScorekeeperTest {
     Report report = report();
     assertThat(report.goodput()).isEqualTo(0.8);
     assertThat(report.lastResultS()).isEqualTo(125);
+    assertThat(report.sources().values())
+        .singleElement()
+        .extracting(Report.Source::resultS)
+        .isEqualTo(new Report.Spread(125.0, 125.0, 125.0, 125.0));
     assertThat(report.firstJobMs().max()).isEqualTo(25_000);
     assertThat(report.gatesMissed())
         .containsExactly("first job p99: 25000 ms, over 1000 ms", "goodput: 80%, under 99.2%");
