@@ -9,7 +9,20 @@ simulated on its other cores, and shared 8,000 connections to each server. So th
 
 ## Before the new pipeline: cabb879b
 
-`release-day.toml` offers a fixed load for ten minutes, so its time shows in its phases, its calls and its cores. At x1.5 it has 60,000 machines and 1.5 million leases, and is past the knee:
+`release-day.toml` offers a fixed load for ten minutes, so its time shows in its phases, its calls and its cores. At x1 it has 40,000 machines and a million leases, and met every gate.
+
+| x1 | 50% | 90% | Slowest 1% | Last | Limit | Why the last were last |
+|---|---|---|---|---|---|---|
+| Cold start: slots filled | 22 s | 26 s | 26 s | 26 s | 3.3 s | All waited for the servers' cores. Submissions waited up to 23 s, and 26,622 jobs were refused |
+| Steady: a submission | 14 ms | 24 ms | 50 ms | 0.9 s | 1.3 ms | The failover. Otherwise waiting for the beat of 10 ms, and for a core |
+| Steady: a read | 11 ms | 18 ms | 39 ms | 1.1 s | 0.2 ms | The same |
+| Storm: 150,000 orphans queued again | 28 s | 30 s | 31 s | 33 s | 30 s | Waiting for the lease to end |
+| Failover: the worst 2 s | | | Submissions 0.7 s, reads 1.1 s | | 0.3 s | Waiting for an election, and readers for their own fixed second |
+| The cores of all servers, steady | 8.0 | | | | 1.3 | |
+
+Of a server's 400% from 245 to 305 s, 128 went to computing, 36 to RocksDB, 10 to the collector and compilers, 42 to sending, 12 to disk calls and 38 to sleeping and waking. It was idle for 135, and its threads stood in line for 179.
+
+At x1.5 it has 60,000 machines and 1.5 million leases, and is past the knee:
 it missed the gates on both p99s, and 31,781 reads were refused. No promise broke.
 
 | x1.5 | 50% | 90% | Slowest 1% | Last | Limit | Why the last were last |
@@ -81,3 +94,5 @@ put about five minutes down to second runs, whose minute `--speed` does not shor
 
 Our first run at x1 shared its cores with builds, and the host took up to 9 of 32. Servers got 1.6 to 2.4 cores, and in the last minute submissions took up to 83 s. No promise broke. It says nothing of capacity, but the digest's
 new row showed why at once: threads stood in line for two to five times as long as they ran.
+
+We also ran three clusters of 2-core servers side by side at x0.7, to time three commits at once. All nine runs were saturated, as the VM's 32 cores slow each other when all are busy. So versions are timed one at a time.

@@ -29,7 +29,8 @@ final class Samples {
   }
 
   Report.Spread inMs() {
-    return new Report.Spread(percentileMs(50), percentileMs(90), percentileMs(99), percentileMs(100));
+    return new Report.Spread(
+        percentileMs(50), percentileMs(90), percentileMs(99), percentileMs(100));
   }
 
   Report.Spread inSeconds() {

@@ -91,6 +91,13 @@ final class SourceTally {
   Report.Source report() {
     Double lastResultS = lastResultMs < 0 ? null : lastResultMs / 1000.0;
     return new Report.Source(
-        accepted, refused, ended, waits.inSeconds(), saves.inMs(), results.inMs(), resultTimes.inSeconds(), lastResultS);
+        accepted,
+        refused,
+        ended,
+        waits.inSeconds(),
+        saves.inMs(),
+        results.inMs(),
+        resultTimes.inSeconds(),
+        lastResultS);
   }
 }
