@@ -210,6 +210,11 @@ public final class ProcessRunner implements Runner {
       }
 
       @Override
+      public void sampledCpu(long spanMs, boolean wanted, double lostMs) {
+        scheduler.execute(() -> events.sampledCpu(spanMs, wanted, lostMs));
+      }
+
+      @Override
       public void neverRan() {
         scheduler.execute(events::neverRan);
       }
