@@ -1,30 +1,30 @@
 package squall.core;
 
-import squall.core.proto.Act;
-import java.util.Arrays;
-import com.google.protobuf.ByteString;
-import squall.core.proto.Commands;
-import squall.core.model.EncodedLeases;
-import squall.core.proto.Grant;
-import java.util.HashSet;
-import java.util.stream.IntStream;
-import squall.api.Lease;
-import squall.core.model.Lengths;
-import java.util.List;
-import squall.core.proto.Order;
-import java.util.random.RandomGenerator;
-import squall.api.Row;
-import java.util.Set;
-import java.util.SplittableRandom;
-import squall.core.proto.StagePages;
-import squall.core.proto.SweepDefinition;
-import org.junit.jupiter.api.Test;
-import squall.api.Verb;
 import static org.assertj.core.api.Assertions.assertThat;
 import static squall.core.TestPartition.spec;
 
+import com.google.protobuf.ByteString;
+import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import squall.api.Lease;
+import squall.api.Row;
+import squall.api.Verb;
+import squall.core.model.EncodedLeases;
+import squall.core.model.Lengths;
+import squall.core.proto.Act;
+import squall.core.proto.Commands;
+import squall.core.proto.Grant;
+import squall.core.proto.Order;
+import squall.core.proto.StagePages;
+import squall.core.proto.SweepDefinition;
 
 /** A grant may begin with a sweep's shortest jobs. Every replica must pick the same. */
 final class ProbesTest {
@@ -51,7 +51,8 @@ final class ProbesTest {
           assertThat(lease.getProbe()).isFalse();
         }
         probes += lease.getProbe() ? 1 : 0;
-        var _ = random.nextInt(4) == 0 ? partition.release(lease) : partition.complete(lease, 0, "");
+        var _ =
+            random.nextInt(4) == 0 ? partition.release(lease) : partition.complete(lease, 0, "");
       }
       if (random.nextInt(10) == 0) {
         partition.act(sweep, Act.newBuilder().setVerb(Verb.VERB_HOLD));
@@ -69,7 +70,8 @@ final class ProbesTest {
     IntStream.range(0, JOBS / 64).forEach(stage::addNumbers);
     Arrays.stream(lengths).skip(1).forEach(stage::addLengths);
     partition.order(Order.newBuilder().setStage(stage));
-    var sweep = SweepDefinition.newBuilder().setIndexes("1-" + JOBS).setSpread(true).setRowsId(rows);
+    var sweep =
+        SweepDefinition.newBuilder().setIndexes("1-" + JOBS).setSpread(true).setRowsId(rows);
     sweep.getOptionsBuilder().setRowEstimates(true);
     return partition.submit(TestPartition.sweep(spec(), sweep));
   }
@@ -77,6 +79,7 @@ final class ProbesTest {
   private List<Lease> grant(int jobs, int probes) {
     Grant.Builder grant = Grant.newBuilder().setLane(partition.hints().getLanes(0).getId());
     grant.setCount(jobs).setProbes(probes).setWorker("w");
-    return EncodedLeases.decode(partition.apply(Commands.newBuilder().addGrants(grant)).getGrants(0).getLeasesList());
+    return EncodedLeases.decode(
+        partition.apply(Commands.newBuilder().addGrants(grant)).getGrants(0).getLeasesList());
   }
 }

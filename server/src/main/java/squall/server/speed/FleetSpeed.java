@@ -38,6 +38,8 @@ public final class FleetSpeed {
   /** The greatest chance that a job which is started again would have ended sooner if left. */
   private static final double RESTART_RISK = 0.2;
 
+  private static final double USUAL_SHARE = 0.25;
+
   private final Int2ObjectMap<Survival> byKind = new Int2ObjectOpenHashMap<>();
   private final int machines;
   private final int lateMachines;
@@ -145,6 +147,9 @@ public final class FleetSpeed {
     int done = (int) Ages.position(doneMs);
     int breakEven = (int) Ages.position(doneMs * stretch);
     Survival fellows = byKind.get(job.getKind());
+    if (!starved && fellows.reaches(done) < USUAL_SHARE) {
+      return false; // Its machine does not explain its length, so it may be merely long.
+    }
     if (!fellows.covers(0) || (!fellows.covers(breakEven) && fellows.reaches(breakEven) > 0)) {
       return job.getEstimateMs() == 0
           ? Math.log(stretch) <= RESTART_RISK

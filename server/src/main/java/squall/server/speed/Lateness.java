@@ -12,7 +12,7 @@ import squall.api.SpeedReport;
  * @param overall the evidence of all its jobs
  * @param lately the most that some number of its latest jobs give, for a machine that has changed
  * @param factor by how much it is probably slower, if it is slow
- * @param leastFactor the least that fits all its jobs
+ * @param leastFactor the least that fits all its jobs, or 1 if they may never end
  */
 record Lateness(double overall, double lately, double factor, double leastFactor) {
   static final int MOST_JOBS = 128;
@@ -105,6 +105,9 @@ record Lateness(double overall, double lately, double factor, double leastFactor
 
   private static double leastFactor(double[] likelihoods) {
     double best = Arrays.stream(likelihoods).max().orElseThrow();
+    if (likelihoods[SHIFTS.length - 1] * RULED_OUT >= best) {
+      return 1;
+    }
     int f = 0;
     while (likelihoods[f] * RULED_OUT < best) {
       f++;

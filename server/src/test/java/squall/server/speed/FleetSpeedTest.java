@@ -118,6 +118,28 @@ final class FleetSpeedTest {
   }
 
   @Test
+  void norAreLongJobsAmongShortOnesThoughTheyShareAMachine() {
+    FleetSpeed fleet = fleetOf(KIND, () -> random.nextInt(20) == 0 ? 2e9 : 10_000, 0);
+
+    for (int ms = MINUTE; ms < 120 * MINUTE; ms += MINUTE) {
+      FleetSpeed.Finding late = fleet.judge(report(KIND, alike(8, 1e9), ms));
+      MovableJob job = MovableJob.newBuilder().setKind(KIND).setRanMs(ms).build();
+      assertThat(fleet.gainsByRestart(late, job)).as("at %d ms", ms).isFalse();
+    }
+  }
+
+  @Test
+  void aYoungJobStartsAgainOnceOthersHaveEndedLateOnItsMachine() {
+    FleetSpeed fleet = fleetOf(KIND, () -> MINUTE, 0);
+
+    FleetSpeed.Finding late = fleet.judge(report(KIND, alike(8, 6 * MINUTE), 7 * MINUTE));
+
+    MovableJob.Builder job = MovableJob.newBuilder().setKind(KIND);
+    assertThat(fleet.gainsByRestart(late, job.setRanMs(MINUTE).build())).isTrue();
+    assertThat(fleet.gainsByRestart(late, job.setRanMs(11 * MINUTE / 2).build())).isFalse();
+  }
+
+  @Test
   void aReportOfNonsenseHarmsNothing() {
     SpeedReport.Builder odd = SpeedReport.newBuilder().setCpuFactor(Float.NaN).setStarved(true);
     for (int i = 0; i < 1_000; i++) {
