@@ -148,6 +148,8 @@ def _of_campaigns(history: History) -> dict[str, float]:
         "jobs skipped": sum(bool(view.get("result", {}).get("skipped")) for view in ended),
         "jobs waived": sum(any("waiver" in view for _, view in job.views) for job in all_jobs),
         "waivers with a cursor": len(record.noted("waived by cursor")),
+        "moves off a slow machine": sum(note.facts["moved"] for note in record.noted("moved test")),
+        "requeues by a user": sum(note.facts["requeued"] for note in record.noted("moved test")),
         "deaths in a finally script": len(record.noted("died in finally")),
         "jobs seen held": sum(any(view.get("held") for _, view in job.views) for job in all_jobs),
         "jobs started after another": sum(bool(job.grants) for job in waiters),
