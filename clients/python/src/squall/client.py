@@ -12,6 +12,7 @@ import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import Future
+from datetime import datetime
 from pathlib import Path
 from typing import Literal
 from urllib.parse import quote, urlencode
@@ -190,6 +191,10 @@ class Client:
         reuse: bool = False,
         timeout_s: float | None = None,
         memory_mib: int | None = None,
+        slots: int | None = None,
+        retries: int | None = None,
+        require: Mapping[str, str] | None = None,
+        deadline: datetime | None = None,
         may_skip: Sequence[str] = (),
         key: str | None = None,
     ) -> str:
@@ -198,7 +203,7 @@ class Client:
         A job that `params` changes is another test, and clears no failure of the original.
         It must not test the old value, so `setup_script` and `files` replace the original's, or
         `reuse` says that those serve for the new value too.
-        `timeout_s` and `memory_mib` replace the original's, and 0 means none.
+        The settings that `update` takes replace the original's.
         Each of `inputs` replaces the original's of that name, which also makes other tests,
         unless it gives the jobs the same files. `may_skip` adds to the original's.
         """
@@ -210,10 +215,7 @@ class Client:
         if setup_script is not None:
             request["setupScript"] = setup_script
         request["set"] = values_text(params or {})
-        if timeout_s is not None:
-            request["timeoutMs"] = math.ceil(timeout_s * 1000)
-        if memory_mib is not None:
-            request["memoryMib"] = memory_mib
+        request |= _changes(timeout_s, memory_mib, slots, retries, require, deadline)
         if not inputs:
             return str(self._post("/v1/reruns", request, _SCAN_S)["id"])
 
@@ -457,6 +459,26 @@ class Client:
         """Gives jobs another priority, and returns how many this changed."""
         return self._act("VERB_PRIORITIZE", target, priority=priority)
 
+    def update(
+        self,
+        target: Target,
+        *,
+        timeout_s: float | None = None,
+        memory_mib: int | None = None,
+        slots: int | None = None,
+        retries: int | None = None,
+        require: Mapping[str, str] | None = None,
+        deadline: datetime | None = None,
+    ) -> int:
+        """Changes the settings of jobs that have not ended, and returns how many those are.
+
+        It binds attempts that start later. A longer timeout, and more retries, also reach those
+        that run. A timeout or memory of 0 means none. Each of `require` replaces that one label,
+        and an empty value removes it. A `deadline` is only for a whole sweep.
+        """
+        changes = _changes(timeout_s, memory_mib, slots, retries, require, deadline)
+        return self._act("VERB_UPDATE", target, changes=changes)
+
     def requeue(self, target: Target, *, elsewhere: bool = False) -> int:
         """Has running jobs save if they can and go to the head of their line, and returns how many.
 
@@ -595,7 +617,7 @@ class Client:
             reply = self._post("/v1/query/follow", onward, _BULK_S)
         return Page([Job.from_json(job) for job in reply.get("jobs", [])], reply["cursor"])
 
-    def _act(self, verb: str, target: Target, **details: int | str) -> int:
+    def _act(self, verb: str, target: Target, **details: int | str | Json) -> int:
         request = {"verb": verb, "selector": _selector(target), **details}
         reply = self._post("/v1/actions", request, _BULK_S)
         return int(reply.get("changed", 0))
@@ -605,6 +627,25 @@ def _request(path: str, body: bytes | None, patience_s: float, key: str = "") ->
     small = len(body) <= _SMALL_BYTES if body and path == "/v1/jobs" else False
     hurried = small or (body is None and re.fullmatch(r"/v1/jobs/[^/?]+", path) is not None)
     return Request(path, body, patience_s, _ATTEMPT_LIMIT_S * patience_s, hurried, key)
+
+
+def _changes(
+    timeout_s: float | None,
+    memory_mib: int | None,
+    slots: int | None,
+    retries: int | None,
+    require: Mapping[str, str] | None,
+    deadline: datetime | None,
+) -> Json:
+    changes = {
+        "timeoutMs": None if timeout_s is None else math.ceil(timeout_s * 1000),
+        "memoryMib": memory_mib,
+        "slots": slots,
+        "retries": retries,
+        "require": values_text(require) if require else None,
+        "deadlineMs": deadline and round(deadline.timestamp() * 1000),
+    }
+    return {name: value for name, value in changes.items() if value is not None}
 
 
 def _checked(job: JobSpec, checks: SubmissionChecks) -> tuple[Json, Inputs]:

@@ -58,6 +58,7 @@ public final class Commands {
               new Entry("hold", "act.HoldCommand"),
               new Entry("release", "act.ReleaseCommand"),
               new Entry("prioritize", "act.PrioritizeCommand"),
+              new Entry("update", "act.UpdateCommand"),
               new Entry("requeue", "act.RequeueCommand"),
               new Entry("rerun", "act.RerunCommand"),
               new Entry("delete", "act.DeleteCommand")),

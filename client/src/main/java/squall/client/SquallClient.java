@@ -27,6 +27,7 @@ import squall.api.ExecRequest;
 import squall.api.FleetsGrpc;
 import squall.api.GetSweepRequest;
 import squall.api.Job;
+import squall.api.JobChanges;
 import squall.api.JobRequest;
 import squall.api.JobSpec;
 import squall.api.JobsGrpc;
@@ -294,6 +295,13 @@ public final class SquallClient implements AutoCloseable {
   public long fail(Selector selector, String reason) {
     ActRequest.Builder request =
         ActRequest.newBuilder().setVerb(Verb.VERB_FAIL).setSelector(selector).setReason(reason);
+    return call(JobsGrpc.getActMethod(), request.build()).getChanged();
+  }
+
+  /** Changes the settings of jobs that have not ended, and gives how many those are. */
+  public long update(Selector selector, JobChanges changes) {
+    ActRequest.Builder request =
+        ActRequest.newBuilder().setVerb(Verb.VERB_UPDATE).setSelector(selector).setChanges(changes);
     return call(JobsGrpc.getActMethod(), request.build()).getChanged();
   }
 

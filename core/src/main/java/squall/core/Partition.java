@@ -177,6 +177,21 @@ public final class Partition {
     return state.batches.started().prefetcher(list.count(), list::batch, list::index);
   }
 
+  private void addNews(Started job, int position, Replies.Builder replies) {
+    // A lease that lasts is renewed within a lease and its grace, so its holder has heard by then.
+    long sinceMs = state.now.clockMs() - 2L * state.now.leaseMs();
+    if (job.batch.changedTimeoutSince(job.index, sinceMs)) {
+      replies.putTimeouts(position, job.batch.changes(job.index).getTimeoutMs());
+    }
+    if (!job.hasOnlyNewTimeout()) {
+      replies.putPriorities(position, job.priority());
+      EndOrder order = state.endOrders.of(job);
+      if (order != null) {
+        replies.putEndOrders(position, order);
+      }
+    }
+  }
+
   private void renew(FlatLeases renewals, boolean answering, Replies.Builder replies) {
     int count = renewals.count();
     IntConsumer prefetch = prefetcher(renewals);
@@ -186,11 +201,7 @@ public final class Partition {
       int index = renewals.index(i);
       Started job = leases.renew(batch, index, renewals.epoch(i));
       if (job != null && answering && job.hasNews()) {
-        replies.putPriorities(i, job.priority());
-        EndOrder order = state.endOrders.of(job);
-        if (order != null) {
-          replies.putEndOrders(i, order);
-        }
+        addNews(job, i, replies);
       } else if (job == null && answering) {
         replies.addLost(i);
         if (leases.whyStale(batch, index) == Ruling.RULING_CANCELLED) {

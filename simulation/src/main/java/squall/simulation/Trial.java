@@ -292,6 +292,7 @@ final class Trial {
     }
     if (plan.moves()) {
       stage.repeat(3 * plan.submitGapMs(), storming, steerer::requeueAny);
+      stage.repeat(3 * plan.submitGapMs(), storming, steerer::updateAny);
     }
     if (plan.floods()) {
       Flooder flooder = new Flooder(stage, simulation.servers(), simulation.submitter());

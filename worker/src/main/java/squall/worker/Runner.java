@@ -64,6 +64,9 @@ public interface Runner {
       throw new UnsupportedOperationException();
     }
 
+    /** Gives its command this time limit, or with 0 none, unless it has a longer one. */
+    default void extendTimeout(long timeoutMs) {}
+
     /** Asks for a checkpoint now. Returns false if this job cannot be asked. */
     boolean askToSave();
 

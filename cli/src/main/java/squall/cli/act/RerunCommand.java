@@ -2,7 +2,6 @@ package squall.cli.act;
 
 import com.google.common.collect.Iterators;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -19,7 +18,6 @@ import squall.api.Ids;
 import squall.api.JobsGrpc;
 import squall.api.RerunRequest;
 import squall.api.Selector;
-import squall.api.Sizes;
 import squall.api.SubmitSweepReply;
 import squall.api.Sweep;
 import squall.cli.CliException;
@@ -39,7 +37,7 @@ import squall.client.SquallClient;
     description = {
       "Make a new sweep of a sweep's failed jobs, and print its ID.",
       "The jobs keep their indexes, and the old results stay. --state picks other jobs than the"
-          + " failed ones."
+          + " failed ones. They have the original's settings, after any update of all of it."
     },
     footer = {
       "  squall rerun $sweep --wait",
@@ -77,17 +75,7 @@ final class RerunCommand extends ClientCommand {
   @Option(names = "--priority", paramLabel = "N", description = "Default: the original's.")
   private @Nullable Integer priority;
 
-  @Option(
-      names = "--timeout",
-      paramLabel = "DURATION",
-      description = "The limit of each attempt. Default: the original's.")
-  private @Nullable Duration timeout;
-
-  @Option(
-      names = "--memory",
-      paramLabel = "SIZE",
-      description = "Memory set aside for each job. Default: the original's.")
-  private @Nullable String memory;
+  @Mixin private ChangeOptions changes = new ChangeOptions();
 
   @Option(
       names = "--may-skip",
@@ -123,12 +111,7 @@ final class RerunCommand extends ClientCommand {
     if (priority != null) {
       request.setPriority(priority);
     }
-    if (timeout != null) {
-      request.setTimeoutMs(timeout.toMillis());
-    }
-    if (memory != null) {
-      request.setMemoryMib(Sizes.mebibytes(memory));
-    }
+    changes.addTo(request);
     Sweep original = client.sweep(selector.getId());
     List<String> earlier = original.getRerunsList();
     if (inputs.areGiven()) {
@@ -139,7 +122,8 @@ final class RerunCommand extends ClientCommand {
           .run(() -> inputs.check(original.getJob(), "", _ -> false));
       request.addAllInputs(inputs.upload(client, terminal, original.getJob().getInputsList()));
     }
-    String rerun = submission.send(terminal, key -> rerun(client, request.setKey(key).build()));
+    String rerun =
+        submission.send(terminal, client, key -> rerun(client, request.setKey(key).build()));
     inputs.close();
     if (!earlier.isEmpty() && !earlier.contains(rerun)) {
       terminal.note(

@@ -38,6 +38,18 @@ public final class Submission {
       description = "Wait for the end, and exit with 1 if any job failed or was cancelled.")
   private boolean waits;
 
+  /**
+   * Spares the fleet the jobs of a build that was aborted. Off, since a closed terminal would then
+   * end a campaign. Use it in CI. See journal/updates.md.
+   */
+  @Option(
+      names = "--cancel-on-exit",
+      order = 701,
+      description = "With --wait: cancel the jobs if INT, TERM or HUP ends this command.")
+  private boolean cancelsOnExit;
+
+  private @Nullable CancelOnExit cancelOnExit;
+
   @Mixin private JsonOption json = new JsonOption();
 
   @Nullable String key() {
@@ -55,7 +67,33 @@ public final class Submission {
   }
 
   /** Sends, and prints the ID. */
-  public String send(Terminal terminal, Sender sender) throws IOException {
+  public String send(Terminal terminal, SquallClient client, Sender sender) throws IOException {
+    if (!cancelsOnExit) {
+      return send(terminal, sender);
+    }
+    if (!waits) {
+      throw CliException.usage("--cancel-on-exit needs --wait. Nothing was submitted.");
+    }
+    CancelOnExit guard = new CancelOnExit(terminal, client);
+    try {
+      String id =
+          send(
+              terminal,
+              chosen -> {
+                String saved = sender.send(chosen);
+                guard.onSubmitted(saved);
+                return saved;
+              });
+      cancelOnExit = guard;
+      return id;
+    } finally {
+      if (cancelOnExit == null) {
+        guard.close();
+      }
+    }
+  }
+
+  private String send(Terminal terminal, Sender sender) throws IOException {
     if ("".equals(key)) {
       throw CliException.usage("--key is empty. Is a shell variable unset?");
     }
@@ -85,6 +123,21 @@ public final class Submission {
 
   /** Waits if that was asked for, and returns the exit code. */
   public int finish(Terminal terminal, SquallClient client, String id) throws InterruptedException {
-    return waits ? Verdict.awaitSubmitted(terminal, client, id) : ExitCode.OK;
+    if (!waits) {
+      return ExitCode.OK;
+    }
+    if (terminal.interactive()) {
+      terminal.note(
+          cancelsOnExit
+              ? "Waiting. Ctrl-C cancels the jobs."
+              : "Waiting. Ctrl-C leaves the jobs alone; 'squall wait " + id + "' goes on.");
+    }
+    try {
+      return Verdict.awaitSubmitted(terminal, client, id);
+    } finally {
+      if (cancelOnExit != null) {
+        cancelOnExit.close();
+      }
+    }
   }
 }

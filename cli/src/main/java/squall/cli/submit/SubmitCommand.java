@@ -166,6 +166,7 @@ final class SubmitCommand implements Callable<Integer> {
     String id =
         submission.send(
             terminal,
+            client,
             key -> {
               FirstWrapper.Sender sender =
                   (spec, sent) -> plan.submit(client, spec, sent, key, terminal);

@@ -23,9 +23,6 @@ public record Verdict(Selector selector, Counts counts, @Nullable Job job) {
   /** What --wait does after a submission: stdout keeps only the ID. Returns the exit code. */
   public static int awaitSubmitted(Terminal terminal, SquallClient client, String id)
       throws InterruptedException {
-    if (terminal.interactive()) {
-      terminal.note("Waiting. Ctrl-C leaves the jobs alone; 'squall wait " + id + "' goes on.");
-    }
     Verdict verdict = await(terminal, client, Selectors.of(id));
     terminal.note(verdict.summary());
     verdict.advise(terminal);

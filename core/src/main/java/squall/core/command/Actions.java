@@ -17,6 +17,7 @@ import squall.core.proto.ActOnQueue;
 import squall.core.proto.BatchRanges;
 import squall.core.proto.DeleteSweeps;
 import squall.core.proto.ExportedPart;
+import squall.core.proto.Filter;
 import squall.core.proto.OrderReply;
 import squall.core.proto.Ruling;
 import squall.core.proto.Watch;
@@ -30,8 +31,8 @@ import squall.core.state.batch.Batch;
 import squall.core.state.batch.Batches;
 
 /**
- * Cancels, holds, releases, reprioritises, waives and deletes: one job, one batch, a slice of a
- * queue, or all of it.
+ * Cancels, holds, releases, reprioritises, updates, waives and deletes: one job, one batch, a slice
+ * of a queue, or all of it.
  */
 final class Actions {
   private static final int BATCHES_IN_SLICE = 1_000;
@@ -77,6 +78,13 @@ final class Actions {
     boolean leftNothing = order.getAllCancelled() && batch.reruns().isEmpty();
     if (act.getVerb() == Verb.VERB_DELETE && countsForOriginal(batch) && !leftNothing) {
       return reply.setRuling(Ruling.RULING_ORIGINAL_KEPT);
+    }
+    if (act.getVerb() == Verb.VERB_UPDATE && !batch.hasRoomFor(act.getChanges())) {
+      return reply.setRuling(Ruling.RULING_TOO_MANY_UPDATES);
+    }
+    if (order.hasIndex() && act.getVerb() == Verb.VERB_UPDATE) {
+      RoaringBitmap job = select(act).pick(batch, RoaringBitmap.bitmapOf(order.getIndex()));
+      return reply.setChanged(new UpdateOrders(state).apply(batch, job, act.getChanges(), false));
     }
     if (order.hasIndex()) {
       return reply.setChanged(
@@ -158,7 +166,9 @@ final class Actions {
               long changed =
                   deleting
                       ? deleteIfOld(batch, act.getOlderThanMs(), reply)
-                      : apply(act, batch, batch.all(), selection);
+                      : act.getVerb() == Verb.VERB_UPDATE
+                          ? updateOrName(act, batch, selection, reply)
+                          : apply(act, batch, batch.all(), selection);
               reply.setChanged(reply.getChanged() + changed);
               return seen < SINGLE_JOBS_IN_SLICE;
             });
@@ -180,6 +190,18 @@ final class Actions {
   /** Those of some of a batch's jobs that the act's preview allows it to change. */
   private static RoaringBitmap allowed(Act act, long batch, RoaringBitmap among) {
     return act.hasOnly() ? JobRanges.among(act.getOnly(), batch, among) : among;
+  }
+
+  /** A spread sweep is only named, so that its home can update all of it in one step. */
+  private long updateOrName(Act act, Batch batch, Selection selection, OrderReply.Builder reply) {
+    if (!UpdateOrders.suits(act.getChanges(), batch)) {
+      return 0;
+    }
+    if (BatchIds.isSpread(batch.id)) {
+      reply.addBatches(batch.id);
+      return 0;
+    }
+    return apply(act, batch, batch.all(), selection);
   }
 
   private long deleteIfOld(Batch batch, long olderThanMs, OrderReply.Builder reply) {
@@ -251,6 +273,13 @@ final class Actions {
               state.endOrders.give(batch, selection.pick(batch, among), act.getEndOrder());
           case VERB_FAIL ->
               new FailOrders(state).give(batch, selection.pick(batch, among), act.getEndOrder());
+          case VERB_UPDATE ->
+              new UpdateOrders(state)
+                  .apply(
+                      batch,
+                      selection.pick(batch, among),
+                      act.getChanges(),
+                      act.getFilter().equals(Filter.getDefaultInstance()));
           case VERB_WAIVE -> waive(act, batch, named, selection);
           case VERB_WAIVE_LOSS -> state.prerequisites.waiveLoss(batch);
           case VERB_DELETE -> delete(batch);

@@ -146,7 +146,9 @@ public final class Endings {
   private History history(Started job, Ending ending) {
     Verdict report = ending instanceof Ending.Reported it ? it.report() : null;
     return new History(
-        job.batch.spec(),
+        job.batch.hasUpdates()
+            ? job.batch.spec().toBuilder().setRetries(job.retries()).build()
+            : job.batch.spec(),
         transitions.earlierAttempts(job),
         job.losses(),
         job.failures(),

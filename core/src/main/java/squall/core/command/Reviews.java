@@ -70,8 +70,7 @@ public final class Reviews {
       return;
     }
     transitions.keepProvisionalResult(job, withSaveForRetry(job, verdict));
-    boolean wouldFailJob =
-        Exits.isFailure(job, verdict) && job.failures() >= job.batch.spec().getRetries();
+    boolean wouldFailJob = Exits.isFailure(job, verdict) && job.failures() >= job.retries();
     if (now.format() >= 8 && wouldFailJob) {
       transitions.setReview(job, review);
     }
@@ -281,7 +280,7 @@ public final class Reviews {
     Optional<OpenFailure> open = find(job, asked);
     if (open.isPresent()) {
       status.setStage(stage(job)).setRefuted(open.get().getRefuted());
-      int retriesLeft = job.batch.spec().getRetries() - job.failures();
+      int retriesLeft = job.retries() - job.failures();
       status.setRetriesSuffice(retriesLeft >= of(job).getFailuresCount());
       of(job).getFailuresList().forEach(failure -> status.addFailedOn(failure.getWorker()));
     } else if (job.isRunning() && job.epoch() == inquiry.getEpoch() && !isLastRepeat(job)) {
@@ -348,8 +347,7 @@ public final class Reviews {
   }
 
   private static boolean usesRetry(Started job, Verdict verdict) {
-    return verdict.getOutcome() != Outcome.OUTCOME_SUCCEEDED
-        && job.failures() < job.batch.spec().getRetries();
+    return verdict.getOutcome() != Outcome.OUTCOME_SUCCEEDED && job.failures() < job.retries();
   }
 
   private void drop(Started job, String worker) {

@@ -16,6 +16,7 @@ import squall.api.Columns;
 import squall.api.CompleteRequest;
 import squall.api.Durations;
 import squall.api.Job;
+import squall.api.JobChanges;
 import squall.api.JobSpec;
 import squall.api.JobState;
 import squall.api.Lease;
@@ -29,6 +30,7 @@ import squall.api.Stored;
 import squall.api.SweepOptions;
 import squall.api.Waiver;
 import squall.core.model.BatchIds;
+import squall.core.model.Changes;
 import squall.core.model.Codecs;
 import squall.core.model.JobId;
 import squall.core.model.Lengths;
@@ -66,9 +68,9 @@ public final class JobViews {
   private final @Nullable SharedPart[] recent = new SharedPart[RECENT_BATCHES];
 
   /** The spec, without a command, of the job that was encoded last. */
-  private SharedPart lastSettings = new SharedPart(0, 0, ByteString.EMPTY);
+  private SharedPart lastSettings = new SharedPart(0, 0, Changes.NONE, ByteString.EMPTY);
 
-  private record SharedPart(long batch, int priority, ByteString bytes) {}
+  private record SharedPart(long batch, int priority, JobChanges changes, ByteString bytes) {}
 
   public JobViews(PartitionView state) {
     this.state = state;
@@ -79,6 +81,7 @@ public final class JobViews {
     BatchSettings settings = job.batch.settings();
     return settings.leaseBytesAtMost()
         + (state.now().format() < 3 ? 0 : settings.columnBytes())
+        + job.batch.updatesBytes()
         + job.checkpointSize()
         + (job.hasProvisionalResult() ? resultBytesAtMost() : 0)
         + (long) ATTEMPT_BYTES * job.attemptCount()
@@ -159,7 +162,14 @@ public final class JobViews {
   }
 
   private ByteString singleSpec(Batch batch, int index, int priority, boolean withCommand) {
-    return state.single(batch, index).spec(batch.settings().sharedSpec(priority), withCommand);
+    ByteString spec =
+        state.single(batch, index).spec(batch.settings().sharedSpec(priority), withCommand);
+    JobChanges changes = batch.changes(index);
+    return changes.equals(Changes.NONE)
+        ? spec
+        : Changes.apply(changes, Codecs.parse(JobSpec.parser(), spec).toBuilder())
+            .build()
+            .toByteString();
   }
 
   /** As its writer had sent it. */
@@ -195,12 +205,14 @@ public final class JobViews {
             ? 0
             : Math.floorMod(HashCommon.mix(batch.id), RECENT_BATCHES);
     SharedPart shared = recent[place];
-    if (shared == null || !isShared(shared, batch, job.priority())) {
+    if (shared == null || !isShared(shared, batch, job.index, job.priority())) {
       Lease.Builder lease =
           Lease.newBuilder()
               .setSpec(settings(batch, job.index, job.priority(), params))
               .setSetupKey(state.setupKey(job));
-      shared = new SharedPart(batch.id, job.priority(), lease.build().toByteString());
+      shared =
+          new SharedPart(
+              batch.id, job.priority(), batch.changes(job.index), lease.build().toByteString());
       recent[place] = shared;
     }
     return shared.bytes;
@@ -219,18 +231,22 @@ public final class JobViews {
       return Codecs.withField(job.build(), Job.SPEC_FIELD_NUMBER, spec);
     }
     Map<String, String> params = params(batch, index);
-    if (!isShared(lastSettings, batch, priority)) {
+    if (!isShared(lastSettings, batch, index, priority)) {
       lastSettings =
           new SharedPart(
-              batch.id, priority, settings(batch, index, priority, params).toByteString());
+              batch.id,
+              priority,
+              batch.changes(index),
+              settings(batch, index, priority, params).toByteString());
     }
     return JobBytes.of(job.build(), command(batch, index, params), lastSettings.bytes, params);
   }
 
   /** Whether what was made for one job of a batch will do for another. */
-  private static boolean isShared(SharedPart part, Batch batch, int priority) {
+  private static boolean isShared(SharedPart part, Batch batch, int index, int priority) {
     return part.batch == batch.id
         && part.priority == priority
+        && part.changes.equals(batch.changes(index))
         && batch.spec().getTimeoutColumn().isEmpty()
         && batch.spec().getPerJobEnvCount() == 0
         && !batch.hasRowSettings()
@@ -426,6 +442,9 @@ public final class JobViews {
         batch.header().hasSweep() ? batch.spec().toBuilder().clearCommand().build() : batch.spec();
     if (batch.hasRowSettings()) {
       settings = withRowSettings(batch, settings, params).build();
+    }
+    if (batch.hasUpdates()) {
+      settings = Changes.apply(batch.changes(index), settings.toBuilder()).build();
     }
     if (priority != settings.getPriority()) {
       settings = settings.toBuilder().setPriority(priority).build();

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.IntIterator;
 import org.roaringbitmap.RoaringBitmap;
 import squall.core.filter.Fold;
+import squall.core.model.Changes;
+import squall.core.proto.BatchHeader;
 import squall.core.proto.Filter;
 import squall.core.proto.Part;
 import squall.core.proto.PartsQuery;
@@ -23,6 +25,7 @@ import squall.core.state.usage.RecentUse;
 /** Describes what this partition holds of some batches, one batch in a step. */
 final class PartsRead extends Read {
   private static final int AGES_IN_STEP = 1_024;
+  private static final int UPDATED_LANES = 4;
   private static final List<Comparator<Bucket.Kind>> EXTREMES =
       List.of(
           comparingInt(Bucket.Kind::priority),
@@ -88,8 +91,15 @@ final class PartsRead extends Read {
         .flatMap(order -> startable.stream().max(order).stream())
         .distinct()
         .forEach(kind -> part.addLanes(batch.laneKey(kind)));
+    startable.stream()
+        .filter(kind -> !kind.needs().equals(Changes.NONE))
+        .limit(UPDATED_LANES)
+        .map(batch::laneKey)
+        .filter(lane -> !part.getLanesList().contains(lane))
+        .forEach(part::addLanes);
     if (query.getHeader() && state.now().isHomeOf(batch.id)) {
-      part.setHeader(query.getProduct() ? state.wholeHeader(batch) : batch.header());
+      part.setHeader(
+          updated(query.getProduct() ? state.wholeHeader(batch) : batch.header(), batch));
     }
     if (query.getLateActions() > 0) {
       addLateActions(batch, part);
@@ -110,6 +120,17 @@ final class PartsRead extends Read {
               .mapToLong(bucket -> bucket.kind().slots() * bucket.jobs().getLongCardinality())
               .sum());
     }
+  }
+
+  /** A sweep is shown, and rerun, with the updates that were for all of it. */
+  private static BatchHeader updated(BatchHeader header, Batch batch) {
+    if (!batch.hasUpdates() || !header.hasSweep()) {
+      return header;
+    }
+    BatchHeader.Builder updated = header.toBuilder();
+    Changes.apply(batch.changesOfAll(), updated.getSpecBuilder());
+    Changes.apply(batch.changesOfAll(), updated.getSweepBuilder());
+    return updated.build();
   }
 
   private void addLateActions(Batch batch, Part.Builder part) {

@@ -51,7 +51,13 @@ final class PreviewScan extends Scan {
       case VERB_REQUEUE -> endable(EndOrder.KindCase.REQUEUE, of, jobs);
       case VERB_FAIL -> endable(EndOrder.KindCase.FAIL, of, jobs);
       case VERB_WAIVE -> RoaringBitmap.andNot(RoaringBitmap.and(jobs, of.failed()), of.waived());
-      case VERB_UNSPECIFIED, VERB_PRIORITIZE, VERB_DELETE, VERB_WAIVE_LOSS, UNRECOGNIZED -> jobs;
+      case VERB_UNSPECIFIED,
+          VERB_PRIORITIZE,
+          VERB_UPDATE,
+          VERB_DELETE,
+          VERB_WAIVE_LOSS,
+          UNRECOGNIZED ->
+          jobs;
     };
   }
 

@@ -12,9 +12,11 @@ import org.roaringbitmap.RoaringBitmap;
 import squall.api.Attempt;
 import squall.api.Cause;
 import squall.api.Durations;
+import squall.api.JobChanges;
 import squall.api.Outcome;
 import squall.api.RunTime;
 import squall.api.Strikes;
+import squall.core.model.Changes;
 import squall.core.model.FlatCheckpoints;
 import squall.core.proto.EarlierRead;
 import squall.core.proto.Ended;
@@ -286,7 +288,8 @@ public final class JobTransitions {
     boolean isFirst = job.epoch() == 0;
     Branches.raiseEpoch(job, now.branch);
     job.setPriority(bucket.kind().priority());
-    job.setSize(bucket.kind().slots(), bucket.kind().memoryMib());
+    Bucket.Kind kind = bucket.kind();
+    job.setSize(kind.needs().hasSlots() ? kind.needs().getSlots() : kind.slots(), kind.memoryMib());
     job.beginAttempt(grant, now);
     timed++;
     extendLease(job);
@@ -368,6 +371,7 @@ public final class JobTransitions {
       job.setExcuses(job.excuses() + 1);
     } else {
       job.setFailures(job.failures() + 1);
+      job.keepRetry(false);
     }
     job.setLosses(0);
   }
@@ -559,9 +563,40 @@ public final class JobTransitions {
     return count;
   }
 
-  /** Changes the priority or the hold of unfinished jobs, and returns how many it changed. */
-  public int reclassify(Batch batch, RoaringBitmap chosen, UnaryOperator<Bucket.Kind> change) {
-    boolean endedSlices = StartOrder.endsSlices(batch);
+  /** Gives new settings to jobs that have not ended. Running attempts keep their room. */
+  public void update(Batch batch, RoaringBitmap jobs, JobChanges changes, boolean whole) {
+    List<Started> started = batch.startedAmong(jobs);
+    for (Started job : started) {
+      if (changes.hasRetries() && (job.isRunning() || job.review() != null)) {
+        job.keepRetry(job.failures() < job.retries());
+      }
+      if (changes.hasTimeoutMs() && job.isRunning()) {
+        job.noteNewTimeout();
+      }
+    }
+    List<Started> relabelled =
+        changes.getRequireCount() == 0
+            ? List.of()
+            : started.stream().filter(Started::isRunning).toList();
+    countThings(relabelled, -1);
+    batch.addUpdate(changes, jobs, whole, now.clockMs());
+    countThings(relabelled, 1);
+    batches.changed(batch);
+    if (!Changes.needs(changes).equals(Changes.NONE)) {
+      moveBuckets(batch, jobs, kind -> kind.updated(changes));
+    }
+  }
+
+  private void countThings(List<Started> jobs, int change) {
+    for (Started job : jobs) {
+      queues
+          .change(job.batch.queue())
+          .countThings(job.batch.things(job.index), job.slots(), change);
+    }
+  }
+
+  /** Returns how many of the jobs it moved to another bucket. */
+  private int moveBuckets(Batch batch, RoaringBitmap chosen, UnaryOperator<Bucket.Kind> change) {
     int changed = 0;
     for (Bucket bucket : batch.buckets()) {
       Bucket.Kind kind = change.apply(bucket.kind());
@@ -571,6 +606,13 @@ public final class JobTransitions {
         addToBucket(batch, kind, moved, Place.BY_AGE);
       }
     }
+    return changed;
+  }
+
+  /** Changes the priority or the hold of unfinished jobs, and returns how many it changed. */
+  public int reclassify(Batch batch, RoaringBitmap chosen, UnaryOperator<Bucket.Kind> change) {
+    boolean endedSlices = StartOrder.endsSlices(batch);
+    int changed = moveBuckets(batch, chosen, change);
     // Only for such a job does its priority matter while it runs.
     boolean signalled = batch.running > 0 && !batch.spec().getCheckpointSignal().isEmpty();
     for (Started job : batch.startedAmong(chosen)) {
@@ -704,7 +746,7 @@ public final class JobTransitions {
     long slots = (long) change * job.slots();
     QueueState queue = queues.change(job.batch.queue());
     queue.countRunning(change, slots, restored);
-    queue.countThings(job.batch.things(), job.slots(), change);
+    queue.countThings(job.batch.things(job.index), job.slots(), change);
     meter.countRunning(job, queue, change);
     queues.countInTeam(queue, change, slots, restored);
     if (!job.batch.poolKey().isEmpty()) {

@@ -171,6 +171,7 @@ public final class LeasesService extends LeasesGrpc.LeasesImplBase {
     return RenewReply.newBuilder()
         .addAllLost(answer.getLostList())
         .addAllOrdered(answer.getOrderedList())
+        .addAllExtended(answer.getExtendedList())
         .build();
   }
 }

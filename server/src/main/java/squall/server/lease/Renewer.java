@@ -166,6 +166,11 @@ final class Renewer {
     }
 
     @Override
+    public void extended(LeaseRef lease) {
+      answer.addExtended(lease);
+    }
+
+    @Override
     public void ordered(LeaseRef lease) {
       answer.addOrdered(lease);
     }

@@ -8,6 +8,9 @@ public interface RenewalListener {
 
   void reprioritized(LeaseRef lease);
 
+  /** Its timeout has been updated. */
+  void extended(LeaseRef lease);
+
   /** A user has ordered that attempt to end. */
   void ordered(LeaseRef lease);
 

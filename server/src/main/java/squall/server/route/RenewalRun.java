@@ -69,6 +69,12 @@ final class RenewalRun extends CommandGroup {
         listeners.get(i).ordered(describe(i).setEndOrder(order).build());
       }
     }
+    for (int i = 0; i < count() && replies.getTimeoutsCount() > 0; i++) {
+      if (replies.containsTimeouts(from + i)) {
+        long timeoutMs = replies.getTimeoutsOrThrow(from + i);
+        listeners.get(i).extended(describe(i).setTimeoutMs(timeoutMs).build());
+      }
+    }
     settle(true);
   }
 

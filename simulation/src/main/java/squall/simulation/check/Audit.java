@@ -27,6 +27,7 @@ public final class Audit {
   private final WebhookRules webhooks;
   private final VerdictRules verdicts;
   private final AbortRules aborts;
+  private final UpdateRules updates;
   private final List<LeaseRules> leases;
   private boolean watching = true;
 
@@ -39,6 +40,7 @@ public final class Audit {
     starts = new StartRules(trace, truth);
     verdicts = new VerdictRules(trace);
     aborts = new AbortRules(trace, truth);
+    updates = new UpdateRules(trace);
     webhooks = new WebhookRules(trace, truth);
     cuts = new CutRules(world, trace, partitions);
     secondRuns = new SecondRunRules(world, trace);
@@ -54,6 +56,10 @@ public final class Audit {
 
   public VerdictRules verdicts() {
     return verdicts;
+  }
+
+  public UpdateRules updates() {
+    return updates;
   }
 
   public AbortRules aborts() {
@@ -194,5 +200,6 @@ public final class Audit {
     granted.forEach(grant -> grant.forEach(cuts::granted));
     leases.get(partition).applied(command, shipments, replies, reference.justChanged(), byLeader);
     granted.forEach(starts::granted);
+    granted.forEach(grant -> grant.forEach(updates::granted));
   }
 }

@@ -35,6 +35,8 @@ public enum Check {
   VERDICTS,
   /** A job that a user has failed fails once, and neither runs again nor uses a retry. */
   ABORTS,
+  /** A lease that is granted after an update has the new settings. */
+  UPDATES,
   /** Only a job that hangs is timed out, whatever slices, pauses and wall clocks do. */
   TIMEOUTS,
   /** All replicas apply the same entries in the same order, across every crash. */

@@ -23,6 +23,7 @@ import squall.simulation.cluster.Stage;
 import squall.worker.AttemptResult;
 import squall.worker.Runner;
 import squall.worker.Scheduler;
+import squall.worker.TimeLimit;
 import squall.worker.lease.SpentTime;
 import squall.worker.process.health.CpuMeter;
 
@@ -102,12 +103,7 @@ public final class ScriptRunner implements Runner {
                   AttemptResult.exited(fate.exitCode(), output), fate.savesFirst()));
     }
     copy.sampleCpuAfter(0);
-    long timeoutMs = lease.getSpec().getTimeoutMs();
-    if (timeoutMs > 0) {
-      scheduler.schedule(
-          Math.max(0, timeoutMs - SpentTime.beforeMs(lease)),
-          () -> copy.end(AttemptResult.of(Outcome.OUTCOME_TIMEOUT, KILLED, "")));
-    }
+    copy.awaitTimeout(SpentTime.beforeMs(lease));
     return copy;
   }
 
@@ -131,10 +127,33 @@ public final class ScriptRunner implements Runner {
 
     private long quietMs;
 
+    private final TimeLimit timeout;
+
     Copy(Progress progress, List<String> devices, Events events) {
+      timeout = new TimeLimit(progress.lease.getSpec().getTimeoutMs());
       this.devices = devices;
       this.progress = progress;
       this.events = events;
+    }
+
+    void awaitTimeout(long spentMs) {
+      long limitMs = timeout.ms();
+      if (timeout.isSet()) {
+        scheduler.schedule(
+            Math.max(0, limitMs - spentMs),
+            () -> {
+              if (timeout.ms() == limitMs) {
+                end(AttemptResult.of(Outcome.OUTCOME_TIMEOUT, KILLED, ""));
+              } else {
+                awaitTimeout(Math.max(limitMs, spentMs));
+              }
+            });
+      }
+    }
+
+    @Override
+    public void extendTimeout(long timeoutMs) {
+      timeout.extend(timeoutMs);
     }
 
     void work() {

@@ -38,6 +38,9 @@ public final class Steerer {
 
   private int keys;
 
+  /** One update at a time, so that the last to be answered is the last to take effect. */
+  private boolean updating;
+
   public Steerer(Stage stage, Wire wire, Submitter submitter) {
     this.stage = stage;
     this.wire = wire;
@@ -45,7 +48,7 @@ public final class Steerer {
   }
 
   public boolean isIdle() {
-    return holding.isEmpty();
+    return holding.isEmpty() && !updating;
   }
 
   /** Acts on one of the latest submissions, whose jobs are the likeliest to be unfinished. */
@@ -122,6 +125,31 @@ public final class Steerer {
         Verb.VERB_REQUEUE,
         byId ? anyTarget(receipt) : Selector.newBuilder().setQueue(receipt.queue()).build(),
         () -> {});
+  }
+
+  /** Gives more memory to one of the latest submissions, to one of its jobs, or to its queue. */
+  public void updateAny() {
+    List<Receipt> all = submitter.receipts();
+    if (all.isEmpty() || updating) {
+      return;
+    }
+    Receipt receipt = all.get(all.size() - stage.anyScale(1, all.size()));
+    Selector target = anyTarget(receipt);
+    List<String> ids =
+        receipt.ids().contains(target.getId()) ? List.of(target.getId()) : receipt.ids();
+    int memoryMib = ++keys;
+    ActRequest.Builder request = OwnJobs.action(Verb.VERB_UPDATE, target).setKey("act-" + keys);
+    request.getChangesBuilder().setMemoryMib(memoryMib);
+    stage.trace().note("asks to update %s%s", target.getId(), target.getQueue());
+    updating = true;
+    wire.<ActReply>demand(
+        "An update",
+        Check.UPDATES,
+        (front, caller) -> front.jobs().act(request.build(), caller),
+        _ -> {
+          updating = false;
+          stage.audit().updates().updated(ids, memoryMib);
+        });
   }
 
   public void capAnyQueue() {

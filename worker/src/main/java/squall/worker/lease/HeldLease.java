@@ -2,6 +2,7 @@ package squall.worker.lease;
 
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import squall.api.Lease;
 import squall.api.LeaseRef;
@@ -73,6 +74,7 @@ public final class HeldLease {
   /** Only {@link WorkerCapacity} changes it. */
   public WorkerCapacity.Seat seat = WorkerCapacity.Seat.NONE;
 
+  private OptionalLong newTimeoutMs = OptionalLong.empty();
   private Copy copy;
   private Course course = new Course.Undisturbed();
   private OwnEnd ownEnd = new OwnEnd.NotYet();
@@ -149,6 +151,17 @@ public final class HeldLease {
 
   void onStart(Runner.Run run) {
     copy = new Copy.Running(run);
+    newTimeoutMs.ifPresent(run::extendTimeout);
+  }
+
+  /** A user has updated its timeout, which counts only if it is longer. */
+  void extendTimeout(long timeoutMs) {
+    if (!newTimeoutMs.equals(OptionalLong.of(timeoutMs))) {
+      newTimeoutMs = OptionalLong.of(timeoutMs);
+      if (copy instanceof Copy.Running(Runner.Run run)) {
+        run.extendTimeout(timeoutMs);
+      }
+    }
   }
 
   void onGone(long nowMs, AttemptResult ending) {

@@ -263,6 +263,12 @@ public final class HeldLeases {
         held.priority = changed.getPriority();
       }
     }
+    for (LeaseRef extended : answer.getExtendedList()) {
+      HeldLease held = byJob.get(extended.getJobId());
+      if (held != null && held.ref.getEpoch() == extended.getEpoch()) {
+        held.extendTimeout(extended.getTimeoutMs());
+      }
+    }
     for (LeaseRef ordered : answer.getOrderedList()) {
       HeldLease held = byJob.get(ordered.getJobId());
       if (held != null && held.ref.getEpoch() == ordered.getEpoch()) {

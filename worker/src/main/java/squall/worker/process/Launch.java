@@ -2,7 +2,6 @@ package squall.worker.process;
 
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -15,6 +14,7 @@ import squall.api.Stored;
 import squall.worker.AttemptResult;
 import squall.worker.OutputEnd;
 import squall.worker.Runner;
+import squall.worker.TimeLimit;
 import squall.worker.Trouble;
 import squall.worker.lease.SpentTime;
 import squall.worker.linux.CpuWaits;
@@ -113,12 +113,9 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
     cpu = new CpuMeter(Math.max(1, site.spec.getSlots()));
   }
 
-  void start() {
+  void start(TimeLimit timeout) {
     var bounds =
-        new ProcessTree.Bounds(
-            Duration.ofMillis(site.spec.getTimeoutMs()),
-            SpentTime.beforeMs(site.lease),
-            site.spec.getMemoryMib());
+        new ProcessTree.Bounds(timeout, SpentTime.beforeMs(site.lease), site.spec.getMemoryMib());
     Supervisor supervisor = context.supervisor();
     try {
       Descriptor.requireSpare(Supervisor.SPARE_DESCRIPTORS);

@@ -20,6 +20,7 @@ import squall.api.Outcome;
 import squall.worker.AttemptResult;
 import squall.worker.OutputEnd;
 import squall.worker.Runner;
+import squall.worker.TimeLimit;
 import squall.worker.process.guests.Guests;
 import squall.worker.process.health.Conditions;
 import squall.worker.process.images.Image;
@@ -44,6 +45,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
   private final Lease lease;
   private final Runner.Events events;
   private final boolean pauses;
+  private final TimeLimit timeout;
   private final Output output;
   private final JobInputs inputs;
   private final ImageUser imageUser = new ImageUser();
@@ -60,6 +62,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
   /** One that {@code pauses} starts its command only when told to {@link #launch}. */
   ProcessRun(RunnerContext context, Lease lease, Runner.Events events, boolean pauses) {
     this.pauses = pauses;
+    timeout = new TimeLimit(lease.getSpec().getTimeoutMs());
     this.context = context;
     this.lease = lease;
     this.events = events;
@@ -103,6 +106,11 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
   @Override
   public void stop(Outcome reason) {
     context.loop().execute(() -> stopNow(reason));
+  }
+
+  @Override
+  public void extendTimeout(long timeoutMs) {
+    context.loop().execute(() -> timeout.extend(timeoutMs));
   }
 
   @Override
@@ -309,7 +317,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
     events.starting();
     JobSite site = new JobSite(context, equipped, output, inputs, setupFolder, image);
     launch = new Launch(site, files, new Conditions(site, setup, imageFetch), events, this::end);
-    launch.start();
+    launch.start(timeout);
   }
 
   private void end(AttemptResult result) {

@@ -20,9 +20,11 @@ import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.CaseCounts;
 import squall.api.Counts;
+import squall.api.JobChanges;
 import squall.api.JobSpec;
 import squall.api.RowSetting;
 import squall.core.model.BatchIds;
+import squall.core.model.Changes;
 import squall.core.model.Codecs;
 import squall.core.model.Footprints;
 import squall.core.model.Lengths;
@@ -137,6 +139,7 @@ public final class Batch {
   public EarlierStores earlierStores;
 
   private @Nullable OpenReviews reviews;
+  private @Nullable Updates updates;
 
   /** It reflects the {@link PendingQueueActions} up to this entry of the log. */
   public long asOf;
@@ -222,6 +225,7 @@ public final class Batch {
     skippedDeletedFailure = indexes(progress.getSkippedDeletedFailure());
     waivers = progress.getWaivedCount() == 0 ? null : new Waivers(progress.getWaivedList());
     sources = progress.getSourcesCount() == 0 ? null : new Sources(progress.getSourcesList());
+    updates = progress.getUpdatesCount() == 0 ? null : new Updates(progress.getUpdatesList());
     judgedSources = progress.getJudgedSourcesList();
     reruns = header.hasSweep() ? new ArrayList<>(progress.getRerunsList()) : List.of();
     all = total == 1 && !header.hasSweep() && !holdsSingles() ? ONLY_JOB : null;
@@ -259,6 +263,9 @@ public final class Batch {
     if (waivers != null) {
       progress.addAllWaived(waivers.encode());
     }
+    if (updates != null) {
+      progress.addAllUpdates(updates.encode());
+    }
     if (unlisted != null) {
       progress.setUnlisted(Codecs.encode(unlisted)).setUnlistedSince(unlistedSince);
     }
@@ -282,6 +289,9 @@ public final class Batch {
       }
       if (!bucket.kind().avoids().getWorker().isEmpty()) {
         stored.setAvoids(bucket.kind().avoids());
+      }
+      if (!bucket.kind().needs().equals(Changes.NONE)) {
+        stored.setNeeds(bucket.kind().needs());
       }
       progress.addBuckets(
           stored
@@ -408,8 +418,52 @@ public final class Batch {
     return traits.poolKey;
   }
 
-  public List<ScarceThings.Need> things() {
-    return traits.things;
+  /** What one of its jobs needs besides slots and memory. */
+  public List<ScarceThings.Need> things(int index) {
+    JobChanges changes = changes(index);
+    return changes.getRequireCount() == 0
+        ? traits.things
+        : ScarceThings.of(
+            Changes.labels(changes, spec().getRequireMap()), spec().getUseMap(), spec().getPool());
+  }
+
+  public boolean hasUpdates() {
+    return updates != null;
+  }
+
+  /** What updates have changed in one job's settings. */
+  public JobChanges changes(int index) {
+    return updates == null ? Changes.NONE : updates.of(index);
+  }
+
+  /** The same, of the updates that were for all its jobs. */
+  public JobChanges changesOfAll() {
+    return updates == null ? Changes.NONE : updates.ofAll();
+  }
+
+  public boolean hasRoomFor(JobChanges changes) {
+    return updates == null || updates.hasRoomFor(changes);
+  }
+
+  public long updatesBytes() {
+    return updates == null ? 0 : updates.bytes();
+  }
+
+  public boolean changedTimeoutSince(int index, long clockMs) {
+    return updates != null && updates.changedTimeoutSince(index, clockMs);
+  }
+
+  public void addUpdate(JobChanges changes, RoaringBitmap jobs, boolean whole, long clockMs) {
+    updates = updates == null ? new Updates(List.of()) : updates;
+    updates.add(changes, jobs, whole, clockMs);
+  }
+
+  /** Unix time, or 0 if it has none. */
+  public long deadlineMs() {
+    JobChanges changes = changesOfAll();
+    return changes.hasDeadlineMs()
+        ? changes.getDeadlineMs()
+        : header().getSweep().getOptions().getDeadlineMs();
   }
 
   /** 0 if it has no slices. */
@@ -457,8 +511,12 @@ public final class Batch {
     if (!stores.isEmpty()) {
       shape = shape.toBuilder().addAllEarlierStores(stores).build();
     }
-    return LaneKey.newBuilder()
-        .setQueue(queue())
+    LaneKey.Builder key = LaneKey.newBuilder();
+    if (!kind.needs().equals(Changes.NONE)) {
+      shape = Changes.apply(kind.needs(), shape);
+      key.setNeeds(kind.needs());
+    }
+    return key.setQueue(queue())
         .setPriority(kind.priority())
         .setShape(kind.suspect() ? shape.toBuilder().setSuspect(true).build() : shape)
         .setSweep(hasOwnLanes() ? id : 0)
@@ -671,6 +729,7 @@ public final class Batch {
     sets += footprint(finallyFailed) + footprint(cancelledAfterFailure) + footprint(deleted);
     sets += footprint(skippedDeletedFailure);
     sets += waivers == null ? 0 : waivers.footprint();
+    sets += updates == null ? 0 : updates.footprint();
     sets += sources == null ? 0 : sources.footprint();
     for (Bucket bucket : buckets) {
       sets += footprint(bucket.jobs());
@@ -820,7 +879,8 @@ public final class Batch {
             stored.hasPlacement() ? stored.getPlacement() : null,
             stored.getStoredCheckpoint(),
             stored.getSetupKey(),
-            stored.getAvoids());
+            stored.getAvoids(),
+            stored.getNeeds());
     return new Bucket(kind, Codecs.bitmap(stored.getJobs()));
   }
 

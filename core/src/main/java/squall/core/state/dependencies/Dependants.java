@@ -143,7 +143,13 @@ public final class Dependants {
           .forEach(job -> store.put(TableKeys.dependant(batch.id, job, batch.id), waiting));
       questions.askAboutJobs(batch.id, batch.all());
     }
-    if (batch.header().getSweep().getOptions().getDeadlineMs() != 0) {
+    watchDeadline(batch);
+  }
+
+  /** Has a sweep's webhook hear if it is late. Call it when the sweep first has a deadline. */
+  public void watchDeadline(Batch batch) {
+    String webhook = batch.spec().getNotify();
+    if (batch.deadlineMs() != 0 && !webhook.isEmpty()) {
       webhookEvents.add(news(webhook, batch.id, ALL).setKind(WebhookEvent.Kind.KIND_MAY_BE_LATE));
     }
   }

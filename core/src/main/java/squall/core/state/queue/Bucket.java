@@ -2,9 +2,12 @@ package squall.core.state.queue;
 
 import com.google.protobuf.ByteString;
 import java.util.Comparator;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
+import squall.api.JobChanges;
 import squall.api.JobSpecOrBuilder;
+import squall.core.model.Changes;
 import squall.core.proto.Avoidance;
 import squall.core.proto.Placement;
 
@@ -19,6 +22,7 @@ public final class Bucket {
    * @param storedCheckpoint each has its checkpoint in the cluster's store
    * @param setupKey only for jobs that have their own setups: see {@link SetupLanes}
    * @param avoids the machine on which the last attempt of each went wrong, or an empty one
+   * @param needs what updates have changed in their shape. With settings by row, only its labels
    */
   public record Kind(
       int priority,
@@ -30,7 +34,8 @@ public final class Bucket {
       @Nullable Placement placement,
       boolean storedCheckpoint,
       String setupKey,
-      Avoidance avoids) {
+      Avoidance avoids,
+      JobChanges needs) {
     /** Those of one size are neighbours. */
     public static final Comparator<Kind> ORDER =
         Comparator.comparingInt(Kind::slots)
@@ -44,7 +49,8 @@ public final class Bucket {
             .thenComparing(kind -> kind.avoids.getWorker())
             .thenComparing(kind -> kind.avoids.getAfterTrouble())
             .thenComparing(kind -> kind.placement != null)
-            .thenComparing(Kind::placementBytes, ByteString.unsignedLexicographicalComparator());
+            .thenComparing(Kind::placementBytes, ByteString.unsignedLexicographicalComparator())
+            .thenComparing(Kind::labelsText);
 
     public Kind(int priority, boolean held, boolean suspect, int slots, int memoryMib) {
       this(
@@ -57,7 +63,8 @@ public final class Bucket {
           null,
           false,
           "",
-          Avoidance.getDefaultInstance());
+          Avoidance.getDefaultInstance(),
+          Changes.NONE);
     }
 
     /** Of a new job that has the settings of its row. */
@@ -76,7 +83,8 @@ public final class Bucket {
           placement,
           storedCheckpoint,
           setupKey,
-          avoids);
+          avoids,
+          needs);
     }
 
     public Kind withHeld(boolean other) {
@@ -90,7 +98,8 @@ public final class Bucket {
           placement,
           storedCheckpoint,
           setupKey,
-          avoids);
+          avoids,
+          needs);
     }
 
     public Kind withAwaiting(boolean other) {
@@ -104,7 +113,8 @@ public final class Bucket {
           placement,
           storedCheckpoint,
           setupKey,
-          avoids);
+          avoids,
+          needs);
     }
 
     public Kind withPlacement(@Nullable Placement other) {
@@ -120,7 +130,8 @@ public final class Bucket {
               other,
               storedCheckpoint,
               setupKey,
-              avoids);
+              avoids,
+              needs);
     }
 
     public Kind withStoredCheckpoint(boolean other) {
@@ -128,7 +139,7 @@ public final class Bucket {
           ? this
           : new Kind(
               priority, held, suspect, slots, memoryMib, awaiting, placement, other, setupKey,
-              avoids);
+              avoids, needs);
     }
 
     Kind withSetupKey(String other) {
@@ -144,7 +155,8 @@ public final class Bucket {
               placement,
               storedCheckpoint,
               other,
-              avoids);
+              avoids,
+              needs);
     }
 
     public Kind withAvoids(Avoidance other) {
@@ -160,7 +172,45 @@ public final class Bucket {
               placement,
               storedCheckpoint,
               setupKey,
-              other);
+              other,
+              needs);
+    }
+
+    public Kind withNeeds(JobChanges other) {
+      return other.equals(needs) ? this : with(slots, memoryMib, other);
+    }
+
+    /** After an update. Only a sweep with settings by row has kinds with sizes of their own. */
+    public Kind updated(JobChanges changes) {
+      JobChanges all = Changes.merge(needs, Changes.needs(changes));
+      return slots == 0
+          ? withNeeds(all)
+          : with(
+              all.hasSlots() ? all.getSlots() : slots,
+              all.hasMemoryMib() ? all.getMemoryMib() : memoryMib,
+              all.toBuilder().clearSlots().clearMemoryMib().build());
+    }
+
+    private Kind with(int newSlots, int newMemoryMib, JobChanges newNeeds) {
+      return new Kind(
+          priority,
+          held,
+          suspect,
+          newSlots,
+          newMemoryMib,
+          awaiting,
+          placement,
+          storedCheckpoint,
+          setupKey,
+          avoids,
+          newNeeds);
+    }
+
+    private String labelsText() {
+      StringBuilder text = new StringBuilder();
+      new TreeMap<>(needs.getRequireMap())
+          .forEach((name, value) -> text.append(name).append('\0').append(value).append('\0'));
+      return text.toString();
     }
 
     private ByteString placementBytes() {

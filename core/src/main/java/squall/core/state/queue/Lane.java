@@ -121,6 +121,7 @@ public final class Lane {
     return kind.withSetupKey(ownSetup ? shape.getSetupKey() : "")
         .withPlacement(shape.hasPlacement() ? shape.getPlacement() : null)
         .withAvoids(shape.getAvoids())
+        .withNeeds(key.getNeeds())
         .withStoredCheckpoint(shape.getStoredCheckpoint());
   }
 

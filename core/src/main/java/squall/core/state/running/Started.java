@@ -4,6 +4,7 @@ import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 import squall.api.Attempt;
 import squall.api.CheckpointInfo;
+import squall.api.JobChanges;
 import squall.api.Strikes;
 import squall.core.model.FlatCheckpoints;
 import squall.core.proto.Avoidance;
@@ -73,6 +74,8 @@ public final class Started {
     set(Column.PROGRESSED, false);
     set(Column.SLICED, false);
     set(Column.HAS_NEWS, get(Column.END_ORDER));
+    set(Column.ONLY_TIMEOUT_NEWS, false);
+    set(Column.KEEPS_RETRY, false);
     set(Column.RAN_MS, 0);
     set(Column.AVOIDS_WORKER, false);
     set(Column.AVOIDS_FIRMLY, false);
@@ -179,6 +182,19 @@ public final class Started {
 
   public void noteNews() {
     set(Column.HAS_NEWS, true);
+    set(Column.ONLY_TIMEOUT_NEWS, false);
+  }
+
+  public void noteNewTimeout() {
+    if (!hasNews()) {
+      set(Column.HAS_NEWS, true);
+      set(Column.ONLY_TIMEOUT_NEWS, true);
+    }
+  }
+
+  /** Such news is told only for a while, since a million jobs may have it. */
+  public boolean hasOnlyNewTimeout() {
+    return get(Column.ONLY_TIMEOUT_NEWS) != 0;
   }
 
   /** A user has run a command beside one of its attempts. */
@@ -335,8 +351,10 @@ public final class Started {
   }
 
   public Bucket.Kind bucketKind() {
-    return new Bucket.Kind(
-            priority(), held(), isSuspect(), (int) get(Column.SLOTS), (int) get(Column.MEMORY_MIB))
+    int slots = batch.hasRowSettings() ? slots() : 0;
+    Bucket.Kind kind =
+        new Bucket.Kind(priority(), held(), isSuspect(), slots, (int) get(Column.MEMORY_MIB));
+    return (batch.hasUpdates() ? kind.updated(batch.changes(index)) : kind)
         .withPlacement(placement())
         .withAvoids(avoidance())
         .withStoredCheckpoint(checkpointByReference());
@@ -413,7 +431,21 @@ public final class Started {
   }
 
   public int slots() {
-    return batch.hasRowSettings() ? (int) get(Column.SLOTS) : batch.slots();
+    int own = batch.hasRowSettings() || batch.hasUpdates() ? (int) get(Column.SLOTS) : 0;
+    return own != 0 ? own : batch.slots();
+  }
+
+  /** How many it has in all. A lower number does not take away one that an attempt counts on. */
+  public int retries() {
+    JobChanges changes = batch.changes(index);
+    if (!changes.hasRetries()) {
+      return batch.spec().getRetries();
+    }
+    return Math.max(changes.getRetries(), get(Column.KEEPS_RETRY) != 0 ? failures() + 1 : 0);
+  }
+
+  public void keepRetry(boolean keeps) {
+    set(Column.KEEPS_RETRY, keeps);
   }
 
   /** The time for which it has held() a lease, over all attempts. */

@@ -14,12 +14,18 @@ import squall.core.state.NoticeOutbox;
 import squall.core.state.TableKeys;
 
 /**
- * The cancels, holds, releases and new priorities of spread sweeps. Every part keeps them, so that
- * one that has gone back to an old copy of its log gets those that it lacks from the others.
+ * The cancels, holds, releases, updates and new priorities of spread sweeps. Every part keeps them,
+ * so that one that has gone back to an old copy of its log gets those that it lacks from the
+ * others.
  */
 public final class SweepActs {
   private static final List<Verb> KEPT =
-      List.of(Verb.VERB_CANCEL, Verb.VERB_HOLD, Verb.VERB_RELEASE, Verb.VERB_PRIORITIZE);
+      List.of(
+          Verb.VERB_CANCEL,
+          Verb.VERB_HOLD,
+          Verb.VERB_RELEASE,
+          Verb.VERB_PRIORITIZE,
+          Verb.VERB_UPDATE);
 
   private final Store store;
   private final ApplyContext now;

@@ -101,14 +101,14 @@ public final class SweepLists {
     return ListedSweep.newBuilder()
         .setSubmittedMs(header.getSubmittedMs())
         .setHeaderBytes(header.getSerializedSize())
-        .setDeadlineMs(header.getSweep().getOptions().getDeadlineMs())
+        .setDeadlineMs(sweep.deadlineMs())
         .setText(text.toString().toLowerCase(Locale.ROOT))
         .build();
   }
 
   private static List<byte[]> keysWhileUnfinished(Batch sweep) {
     List<byte[]> keys = new ArrayList<>(keys(sweep, Kind.UNFINISHED));
-    if (sweep.header().getSweep().getOptions().getDeadlineMs() != 0) {
+    if (sweep.deadlineMs() != 0) {
       keys.addAll(keys(sweep, Kind.WITH_DEADLINE));
     }
     return keys;

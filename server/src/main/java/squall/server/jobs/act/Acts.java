@@ -18,6 +18,7 @@ import squall.api.Token;
 import squall.api.Verb;
 import squall.core.filter.Fold;
 import squall.core.model.BatchIds;
+import squall.core.model.Changes;
 import squall.core.model.JobId;
 import squall.core.proto.ActOnBatch;
 import squall.core.proto.ExportedPart;
@@ -35,6 +36,7 @@ import squall.server.jobs.find.Standings;
 import squall.server.jobs.find.Target;
 import squall.server.jobs.input.IdempotencyKeys;
 import squall.server.jobs.input.Rights;
+import squall.server.jobs.input.Specs;
 
 /**
  * Cancels, holds, releases, reprioritises, waives and deletes jobs, and leaves a record of who did.
@@ -79,6 +81,9 @@ public record Acts(FrontParts parts, Finder finder, OutboxRelay relay) {
     if (action.act().getVerb() == Verb.VERB_HOLD && action.isWhole()) {
       parts.memory().checkRoomForSettings(parts.board().queue(queue));
     }
+    if (changesNeeds(action)) {
+      parts.memory().checkRoomForLane();
+    }
     CompletableFuture<OrderReply> checked =
         new SparingKeys(finder, action.target())
             .check()
@@ -99,7 +104,10 @@ public record Acts(FrontParts parts, Finder finder, OutboxRelay relay) {
                   if (action.act().getVerb() == Verb.VERB_REQUEUE && spec.getAtMostOnce()) {
                     throw startsOnce(target);
                   }
-                  if (action.act().getVerb() == Verb.VERB_PRIORITIZE) {
+                  if (action.act().hasChanges()) {
+                    Specs.checkChanges(action.act().getChanges(), spec);
+                  }
+                  if (action.act().getVerb() == Verb.VERB_PRIORITIZE || changesNeeds(action)) {
                     parts.memory().checkRoomForLane();
                   }
                   return checkNamed(action)
@@ -110,6 +118,10 @@ public record Acts(FrontParts parts, Finder finder, OutboxRelay relay) {
                 });
     return Repeats.orFirstReply(attempt, finder, partition(target), action.stamp())
         .thenCompose(reply -> changed(partition(target), accepted(reply, target)));
+  }
+
+  private static boolean changesNeeds(ValidatedAction action) {
+    return !Changes.needs(action.act().getChanges()).equals(Changes.NONE);
   }
 
   /** A part takes no waiver that its home sent before it had heard of the loss. */
@@ -229,6 +241,11 @@ public record Acts(FrontParts parts, Finder finder, OutboxRelay relay) {
               ("%s is a rerun, and counts in the verdict on its original, so nothing was deleted."
                       + " Delete the original first: `squall status %1$s` names it. To let a"
                       + " failure pass a gate, waive it.")
+                  .formatted(target.id()));
+      case RULING_TOO_MANY_UPDATES ->
+          throw CONFLICT.because(
+              ("%s has had about a thousand different updates, which is all that it can keep."
+                      + " Nothing was updated. Cancel its jobs, and rerun them with new settings.")
                   .formatted(target.id()));
       case RULING_EXPORT_OUTDATED -> throw outdated(target);
       case RULING_NO_SUCH_JOB -> throw Refusal.noSuchJob(target.id());

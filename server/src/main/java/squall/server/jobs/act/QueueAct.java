@@ -3,13 +3,16 @@ package squall.server.jobs.act;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static squall.server.board.Board.POLICY_HOME;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import squall.api.SetQueueRequest;
 import squall.api.Verb;
 import squall.core.model.BatchIds;
+import squall.core.proto.ActOnBatch;
 import squall.core.proto.ActOnQueue;
 import squall.core.proto.AtOnce;
 import squall.core.proto.BatchRanges;
@@ -18,6 +21,7 @@ import squall.core.proto.Order;
 import squall.core.proto.OrderReply;
 import squall.core.proto.Previewed;
 import squall.core.proto.Query;
+import squall.core.proto.Ruling;
 import squall.core.proto.SetPolicy;
 import squall.server.FrontParts;
 import squall.server.board.QueueView;
@@ -117,28 +121,35 @@ record QueueAct(FrontParts parts, Finder finder, OutboxRelay relay, ValidatedAct
   /** A sweep that its home has committed must not be missed where it has yet to arrive. */
   private CompletableFuture<Long> slices() {
     List<Integer> partitions = action.target().partitions();
+    Set<Long> updated = new HashSet<>();
     return Calls.all(partitions.stream().map(p -> relay.flush(p).thenApply(_ -> true)).toList())
         .whenComplete(
             (_, failure) -> {
-              if (failure != null && action.act().getVerb() != Verb.VERB_DELETE) {
+              if (failure != null
+                  && action.act().getVerb() != Verb.VERB_DELETE
+                  && !action.act().hasChanges()) {
                 partitions.forEach(p -> actMeanwhile(p, 0));
               }
             })
-        .thenCompose(_ -> sum(partitions.stream().map(p -> slices(p, 0, 0))));
+        .thenCompose(_ -> sum(partitions.stream().map(p -> slices(p, 0, 0, updated))));
   }
 
-  private CompletableFuture<Long> slices(int partition, long fromBatch, long changedSoFar) {
+  private CompletableFuture<Long> slices(
+      int partition, long fromBatch, long changedSoFar, Set<Long> updated) {
     return slice(partition, fromBatch)
         .thenCompose(slice -> send(partition, action.step("slice", fromBatch).setActOnQueue(slice)))
         .thenCompose(
             reply ->
-                deleteSweeps(partition, fromBatch, reply.getBatchesList())
+                (action.act().getVerb() == Verb.VERB_UPDATE
+                        ? sum(
+                            reply.getBatchesList().stream().filter(updated::add).map(this::update))
+                        : deleteSweeps(partition, fromBatch, reply.getBatchesList()))
                     .thenApply(inSweeps -> changedSoFar + reply.getChanged() + inSweeps)
                     .thenCompose(
                         changed ->
                             reply.getNextBatch() == 0
                                 ? completedFuture(changed)
-                                : slices(partition, reply.getNextBatch(), changed)));
+                                : slices(partition, reply.getNextBatch(), changed, updated)));
   }
 
   /**
@@ -160,7 +171,10 @@ record QueueAct(FrontParts parts, Finder finder, OutboxRelay relay, ValidatedAct
 
   /** A step has the same key whether or not it asks for all the rest, so a repeat may differ. */
   private CompletableFuture<ActOnQueue.Builder> slice(int partition, long fromBatch) {
-    boolean whole = action.isWhole() && action.act().getVerb() != Verb.VERB_DELETE;
+    boolean whole =
+        action.isWhole()
+            && action.act().getVerb() != Verb.VERB_DELETE
+            && !action.act().hasChanges();
     boolean atOnce =
         whole && (fromBatch != 0 || parts.config().thresholds().smallQueueSlices() == 0);
     ActOnQueue.Builder slice =
@@ -173,6 +187,22 @@ record QueueAct(FrontParts parts, Finder finder, OutboxRelay relay, ValidatedAct
         .query(partition, Query.newBuilder().setSetAside(queue()).build())
         .thenApply(
             reply -> slice.setAtOnce(AtOnce.newBuilder().addAllSetAside(reply.getBatchesList())));
+  }
+
+  /** Has its home update a spread sweep, unless that has gone or can keep no more updates. */
+  private CompletableFuture<Long> update(long sweep) {
+    int home = BatchIds.home(sweep);
+    ActOnBatch.Builder update = ActOnBatch.newBuilder().setBatch(sweep).setAct(action.act());
+    return parts
+        .partitions()
+        .order(home, action.step("update", sweep).setActOnBatch(update).build())
+        .thenCompose(
+            reply ->
+                reply.getRuling() != Ruling.RULING_ACCEPTED
+                    ? completedFuture(0L)
+                    : relay
+                        .delivered(home, reply.getNotice())
+                        .thenApply(rest -> reply.getChanged() + rest));
   }
 
   /** Deletes those of a slice's spread sweeps that have ended. The first answer to that stands. */

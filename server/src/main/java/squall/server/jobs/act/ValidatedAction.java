@@ -62,6 +62,9 @@ record ValidatedAction(
     if (verb != Verb.VERB_REQUEUE && request.getElsewhere()) {
       throw INVALID.because("`elsewhere` is only for VERB_REQUEUE.");
     }
+    if (verb != Verb.VERB_UPDATE && request.hasChanges()) {
+      throw INVALID.because("`changes` is only for VERB_UPDATE.");
+    }
     String queue = target.scope().getQueue();
     Act.Builder act = Act.newBuilder().setFilter(target.scope().getFilter());
     Action.Builder audit = Action.newBuilder().setSelector(request.getSelector());
@@ -108,11 +111,16 @@ record ValidatedAction(
             .setFail(Abort.newBuilder().setBy(token.getName()).setReason(request.getReason()));
         audit.setDetail(request.getReason());
       }
+      case VERB_UPDATE -> {
+        UpdateChecks.check(request.getChanges(), target);
+        act.setChanges(request.getChanges());
+        audit.setDetail(UpdateChecks.describe(request.getChanges()));
+      }
       case VERB_HOLD, VERB_RELEASE -> {}
       case VERB_UNSPECIFIED, UNRECOGNIZED ->
           throw INVALID.because(
               "Give a `verb`: VERB_CANCEL, VERB_HOLD, VERB_RELEASE, VERB_PRIORITIZE, VERB_WAIVE,"
-                  + " VERB_WAIVE_LOSS, VERB_REQUEUE, VERB_FAIL or VERB_DELETE.");
+                  + " VERB_WAIVE_LOSS, VERB_REQUEUE, VERB_FAIL, VERB_UPDATE or VERB_DELETE.");
     }
     checkAge(request, verb == Verb.VERB_DELETE && target.batch() == 0);
     audit.setWhat(

@@ -40,6 +40,8 @@ public record Obstacles(FrontParts parts, Machines machines) {
   /** A server that is this slow to count its machines is not waited for. */
   private static final int FIT_PATIENCE_MS = 500;
 
+  private static final int UPDATED_SHAPES = 8;
+
   /**
    * Some queued jobs with the same settings.
    *
@@ -115,6 +117,10 @@ public record Obstacles(FrontParts parts, Machines machines) {
             .flatMap(part -> part.getLanesList().stream())
             .map(LaneKey::getShape)
             .toList();
+    List<LaneKey> lanes = sweep.parts().stream().flatMap(it -> it.getLanesList().stream()).toList();
+    if (lanes.stream().anyMatch(LaneKey::hasNeeds)) {
+      return waiting.stream().distinct().limit(UPDATED_SHAPES).toList();
+    }
     if (waiting.isEmpty() || !RowSetting.anyIn(sweep.header().getSweep().getOptions())) {
       boolean stored = !waiting.isEmpty() && waiting.stream().allMatch(Shape::getStoredCheckpoint);
       Shape.Builder shape = Shapes.of(sweep.header().getSpec()).toBuilder();

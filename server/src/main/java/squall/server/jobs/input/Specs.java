@@ -11,10 +11,12 @@ import java.util.TreeSet;
 import java.util.regex.Pattern;
 import squall.api.CountedThings;
 import squall.api.Durations;
+import squall.api.JobChanges;
 import squall.api.JobSpec;
 import squall.api.JobSpecOrBuilder;
 import squall.api.Limits;
 import squall.api.Token;
+import squall.core.model.Changes;
 import squall.server.objects.FileSettings;
 
 /** Checks what a job asks for, and fills in its defaults. */
@@ -136,6 +138,17 @@ public final class Specs {
     }
     Checks.name("the name of " + what, name);
     Checks.name("the value of " + what, value);
+  }
+
+  /** Checks new settings, as they would be in a job that has these. */
+  public static void checkChanges(JobChanges changes, JobSpec before) {
+    changes.getRequireMap().forEach((label, value) -> checkPair("a required label", label, value));
+    Checks.atMost("Required labels", changes.getRequireCount(), MAX_NEEDS);
+    Checks.inRange("deadline_ms", changes.getDeadlineMs(), Long.MAX_VALUE);
+    if (changes.hasSlots() && changes.getSlots() == 0) {
+      throw INVALID.because("`slots` must be at least 1.");
+    }
+    checkNumbers(Changes.apply(changes, before.toBuilder()).build());
   }
 
   private static void checkNumbers(JobSpec job) {

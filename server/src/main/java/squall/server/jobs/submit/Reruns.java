@@ -12,9 +12,9 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.Columns;
-import squall.api.Durations;
 import squall.api.Files;
 import squall.api.Job;
+import squall.api.JobChanges;
 import squall.api.JobSpec;
 import squall.api.Placeholders;
 import squall.api.RerunRequest;
@@ -24,6 +24,7 @@ import squall.api.Token;
 import squall.api.scripts.InlineCode;
 import squall.api.scripts.JobScripts;
 import squall.core.model.BatchIds;
+import squall.core.model.Changes;
 import squall.core.model.Codecs;
 import squall.core.model.JobRanges;
 import squall.core.proto.BatchHeader;
@@ -238,23 +239,42 @@ record Reruns(Finder finder, Intake intake) {
       spec.setPriority(request.getPriority());
       sweep.clearHighestRowPriority().getOptionsBuilder().clearPriorityColumn();
     }
-    if (request.hasMemoryMib()) {
-      Checks.inRange("memory_mib", request.getMemoryMib(), Integer.MAX_VALUE);
-      spec.setMemoryMib(request.getMemoryMib());
-      sweep.getOptionsBuilder().clearMemoryColumn();
-    }
-    if (request.hasTimeoutMs()) {
-      Checks.inRange("timeout_ms", request.getTimeoutMs(), Durations.LONGEST.toMillis());
-      spec.setTimeoutMs(request.getTimeoutMs()).clearTimeoutColumn();
-    }
+    JobChanges changes = changes(request);
+    Specs.checkChanges(changes, spec.build());
+    Checks.passes(
+        () ->
+            changes
+                .getRequireMap()
+                .values()
+                .forEach(
+                    it -> Placeholders.refuse("a required label", it, sweep.getColumnsList())));
+    Changes.apply(changes, spec);
+    Changes.apply(changes, sweep);
     for (String glob : request.getMaySkipList()) {
       if (!spec.getMaySkipList().contains(glob)) {
         FileSettings.checkMaySkip(spec.addMaySkip(glob));
       }
     }
-    if (!RowSetting.anyIn(sweep.getOptions())) {
-      sweep.clearRowLanes();
+  }
+
+  private static JobChanges changes(RerunRequest request) {
+    JobChanges.Builder changes = JobChanges.newBuilder().putAllRequire(request.getRequireMap());
+    if (request.hasTimeoutMs()) {
+      changes.setTimeoutMs(request.getTimeoutMs());
     }
+    if (request.hasMemoryMib()) {
+      changes.setMemoryMib(request.getMemoryMib());
+    }
+    if (request.hasSlots()) {
+      changes.setSlots(request.getSlots());
+    }
+    if (request.hasRetries()) {
+      changes.setRetries(request.getRetries());
+    }
+    if (request.hasDeadlineMs()) {
+      changes.setDeadlineMs(request.getDeadlineMs());
+    }
+    return changes.build();
   }
 
   /** A new value of a column that holds a setting changes that setting. */

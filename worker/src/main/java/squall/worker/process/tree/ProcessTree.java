@@ -9,6 +9,7 @@ import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 import squall.api.Durations;
 import squall.api.Outcome;
+import squall.worker.TimeLimit;
 import squall.worker.linux.Child;
 import squall.worker.linux.Descriptor;
 import squall.worker.linux.EventLoop;
@@ -50,11 +51,11 @@ public final class ProcessTree {
   /**
    * What a tree may use. Zero means no bound. Earlier slices have used {@code spentMs} of the time.
    */
-  public record Bounds(Duration time, long spentMs, int memoryMib) {
+  public record Bounds(TimeLimit time, long spentMs, int memoryMib) {
     public static final Bounds NONE = new Bounds(Duration.ZERO, 0);
 
     public Bounds(Duration time, int memoryMib) {
-      this(time, 0, memoryMib);
+      this(new TimeLimit(time.toMillis()), 0, memoryMib);
     }
   }
 
@@ -151,9 +152,21 @@ public final class ProcessTree {
     loop.watch(pipe, this::readOutput);
     loop.watch(root.exit(), this::onRootExit);
     sampleIn(FIRST_SAMPLE_MS, bounds.memoryMib());
-    if (bounds.time().isPositive()) {
-      long leftMs = Math.max(1, bounds.time().toMillis() - bounds.spentMs());
-      timers.add(loop.schedule(leftMs, () -> onTimeout(bounds.time())));
+    awaitTimeout(bounds);
+  }
+
+  private void awaitTimeout(Bounds bounds) {
+    long limitMs = bounds.time().ms();
+    if (bounds.time().isSet()) {
+      Runnable due =
+          () -> {
+            if (bounds.time().ms() == limitMs) {
+              onTimeout(Duration.ofMillis(limitMs));
+            } else {
+              awaitTimeout(bounds);
+            }
+          };
+      timers.add(loop.schedule(Math.max(1, limitMs - bounds.spentMs() - ranMs()), due));
     }
   }
 

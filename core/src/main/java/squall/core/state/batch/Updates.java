@@ -1,0 +1,102 @@
+package squall.core.state.batch;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.roaringbitmap.RoaringBitmap;
+import squall.api.JobChanges;
+import squall.core.model.Changes;
+import squall.core.model.Codecs;
+import squall.core.model.Footprints;
+import squall.core.proto.StoredUpdate;
+
+/**
+ * The settings that users have changed in a batch, each with the set of jobs that it was for. So an
+ * update of millions costs a few bytes, and a batch's header never changes. See journal/updates.md.
+ */
+public final class Updates {
+  /** All of them are read for each grant, and written with the batch's progress. */
+  private static final int MOST_BYTES = 16 << 10;
+
+  private static final int BYTES_BESIDE_CHANGES = 12;
+
+  private record Update(JobChanges changes, RoaringBitmap jobs, boolean whole, long atMs) {}
+
+  /** Oldest first. None is dropped, so a spread sweep's home has as many as it has announced. */
+  private final List<Update> updates = new ArrayList<>(1);
+
+  Updates(List<StoredUpdate> stored) {
+    for (StoredUpdate one : stored) {
+      RoaringBitmap jobs =
+          one.getJobs().isEmpty() ? new RoaringBitmap() : Codecs.bitmap(one.getJobs());
+      updates.add(new Update(one.getChanges(), jobs, one.getWhole(), one.getAtMs()));
+    }
+  }
+
+  List<StoredUpdate> encode() {
+    return updates.stream()
+        .map(
+            one ->
+                StoredUpdate.newBuilder()
+                    .setChanges(one.changes)
+                    .setJobs(Codecs.encode(one.jobs))
+                    .setWhole(one.whole)
+                    .setAtMs(one.atMs)
+                    .build())
+        .toList();
+  }
+
+  /** The same change for one job after another makes one update. */
+  void add(JobChanges changes, RoaringBitmap jobs, boolean whole, long clockMs) {
+    Update added = new Update(changes, jobs.clone(), whole, clockMs);
+    if (continuesLast(changes)) {
+      Update last = updates.removeLast();
+      added = new Update(changes, RoaringBitmap.or(last.jobs, jobs), whole || last.whole, clockMs);
+    }
+    updates.stream()
+        .filter(earlier -> Changes.replaces(changes, earlier.changes))
+        .forEach(earlier -> earlier.jobs.andNot(jobs));
+    updates.add(added);
+  }
+
+  private boolean continuesLast(JobChanges changes) {
+    return !updates.isEmpty() && updates.getLast().changes.equals(changes);
+  }
+
+  boolean hasRoomFor(JobChanges changes) {
+    return continuesLast(changes) || bytes() + changes.getSerializedSize() <= MOST_BYTES;
+  }
+
+  /** At least what they add to a job's spec. */
+  long bytes() {
+    return updates.stream()
+        .mapToLong(one -> BYTES_BESIDE_CHANGES + one.changes.getSerializedSize())
+        .sum();
+  }
+
+  long footprint() {
+    return bytes() + updates.stream().mapToLong(one -> Footprints.of(one.jobs)).sum();
+  }
+
+  JobChanges of(int index) {
+    JobChanges all = Changes.NONE;
+    for (Update one : updates) {
+      all = one.jobs.contains(index) ? Changes.merge(all, one.changes) : all;
+    }
+    return all;
+  }
+
+  /** Those that were for the whole batch, and so stand for its settings. */
+  JobChanges ofAll() {
+    JobChanges all = Changes.NONE;
+    for (Update one : updates) {
+      all = one.whole ? Changes.merge(all, one.changes) : all;
+    }
+    return all;
+  }
+
+  boolean changedTimeoutSince(int index, long clockMs) {
+    return updates.stream()
+        .anyMatch(
+            one -> one.atMs >= clockMs && one.changes.hasTimeoutMs() && one.jobs.contains(index));
+  }
+}
