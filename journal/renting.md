@@ -10,7 +10,8 @@ A squeezed zone is the disaster that Squall is for, and nothing replaced its mac
 | A plain group and one with GPUs, and 12 plain jobs | 6 of each | 6, and none with GPUs |
 | Workers cannot reach the store; at most 14 machines | 14 at once, and no job began | 10, the first step |
 | 2 of 10 machines come, and then the work ends but for one job | The order stood at 8, and 7 came for nothing | It falls to 1 |
-| 400 slot-seconds, due in 8 hours | 10 machines | With `--to-deadline`, what the forecast needs |
+| 400 slot-seconds, due in 8 hours | 10 machines | Not repeated. With `--to-deadline`, 100 jobs of 10 minutes get one machine of 4 slots |
+| Every job fails; at most 30 machines | Not tried | 10 |
 
 No real cloud was used for anything below.
 
@@ -62,7 +63,7 @@ between would pass for jobs with no deadline, and add a machine at every look. G
 ## A second autoscaler
 
 Refusing it would break what 0.5.0's manual advised, and a warning alone leaves the bill doubled. So each tells the cluster what it takes and leaves, by a hash of the jobs' needs, and a later one gets
-the lesser of "waiting, less what was taken" and "what was left". Either figure alone is a look old, and too high half the time. The servers keep that in memory only.
+the lesser of "waiting, less what was taken" and "what was left". Both figures are a look old, and either alone could give too much. The servers keep that in memory only.
 
 ## The clouds' own documents
 
@@ -87,3 +88,29 @@ always one, so no machine without a worker would ever have been removed. Names t
 While the autoscaler's whole machine is down, nothing keeps a limit. The servers could now be told when the budget ends, and send the workers away, and the test would pass. But the cloud would bill those machines all the same, so we did not.
 
 Each group costs a list of all connected machines at each look: 0.9 MB at 40,000. Forty groups of Azure's would want one call for all.
+
+A restarted autoscaler begins again from a step of 10, even for machines that were booting.
+
+## Figures
+
+Every run of `bench/renting`, in order. All shared a host with a load of 60 to 220 on 32 cores. A second there is a minute of the real release. The dry run said 54 machines and a cost of about 411 each time.
+
+| Case, seed | Spare, s | Bill | Best plan | Rented: spot, on-demand | Note |
+|---|---|---|---|---|---|
+| calm 7700001 and squeeze 7700002, with 100 machines | | | | | Stopped. Two cores could not carry both, and workers took longer to start than `--boot-time`. The bench was made smaller |
+| calm 7700001 | 40 | 428 | | 103, 0 | 36 were reclaimed. Usage gave 411 for jobs and 14 idle |
+| squeeze 7700002 | 19 | 895 | 635 | 78, 68 | **Missed.** The cluster stalled for about a minute. No logs were kept, so the cause is not known |
+| squeeze 7700003 | 41 | 730 | 637 | 75, 41 | 14.7% over |
+| faults 7700004 | -36 | 1,033 | 649 | 81, 88 | **Missed.** Partitions went unanswered for up to 50 s. The bench killed servers without waiting for the last to catch up, and they had heaps of 512 MB |
+| faults 7700005 | 48 | 717 | 647 | 76, 39 | With that wait, heaps of 1.5 GB, and two cores to itself. 12 kills |
+| limit 7700006 | | 361 of 370 | | 73, 37 | 10 kills |
+| return 7700007 | 48 | 589 | 629 | 112, 36 | |
+| squeeze 7700008, with half the slack | -5 | 760 | 636 | 78, 40 | **Missed.** One server was slow for 15 s near the end |
+| faults 7700009, with half the slack | | | | | **Missed,** and stopped after the deadline. The host's load was 217, and servers were silent again and again |
+
+**Less slack beside a fallback lost.** A tenth of the window is bought at three times the price, which is about 8 of the 14.7%. Half of it should save 4%. But the first stall then made the release late, where a tenth would
+have been enough, so "Halve a sweep's slack once it needs a fallback" was reverted.
+
+With real workers, a machine whose jobs ran ten times slower than those of four others was named after 11 s, and replaced after 23.
+
+A dry run of 3 million rows plays them by their kinds, and not one by one. It gave 8,016 machines where the work alone needs 8,009.

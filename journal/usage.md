@@ -33,4 +33,6 @@ An attempt must be priced as its own machine, which may be gone by the time that
 | Doubles or whole numbers | Running sums are whole: replicas rebuild them in different orders after a restart, and doubles would then differ. Filed totals are doubles, as millionths times milliseconds overflow at a cost of 2.5 million |
 | Idle cost from sampling free slots, or as the rest | The rest: connected machines' price, less the rows, less what running attempts have yet to be charged. The bill then adds up. Samples would be noisy, and servers take the highest count that they hear, which would ratchet noise upwards. That was reasoned, and not tried |
 
-An attempt now costs one look-up by its batch's number at its start and two at its end, and some additions in three accounts. The look-ups by the queue's name that it had are gone.
+An attempt now costs two look-ups by its batch's number at each end, and some additions in three accounts, in place of look-ups by its queue's name. That was not measured by itself.
+
+A sweep's cost was the first double directly in a `Sweep`. The walk that hides variables from a limited token knew no fields of a fixed size, so about one such read in three failed. Only the test in a browser showed it.

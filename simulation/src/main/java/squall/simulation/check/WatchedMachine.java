@@ -1,5 +1,6 @@
 package squall.simulation.check;
 
+import squall.api.UsageBy;
 import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.TextFormat;
@@ -157,7 +158,9 @@ final class WatchedMachine implements ReplicatedStateMachine {
     compare(hints());
     compare(Query.newBuilder().setOutbox(OutboxQuery.getDefaultInstance()));
     compare(Query.newBuilder().setActions(0));
-    compare(Query.newBuilder().setUsage(UsageQuery.getDefaultInstance()));
+    for (UsageBy by : List.of(UsageBy.USAGE_BY_TEAM, UsageBy.USAGE_BY_SWEEP, UsageBy.USAGE_BY_SUBMITTER)) {
+      compare(Query.newBuilder().setUsage(UsageQuery.newBuilder().setBy(by)));
+    }
 
     Query.Builder list = Query.newBuilder().setList(ScanQuery.newBuilder().setLimit(JOBS_COMPARED));
     for (Job job : compare(list).getJobsList()) {

@@ -70,7 +70,8 @@ public final class SimWorker {
             List.of(),
             Map.of(ScriptRunner.RESOURCE, devices),
             false,
-            Duration.ZERO);
+            Duration.ZERO,
+            0.31);
     worker = new Worker(settings, scheduler, link, runner, this::exited);
     scheduler.execute(worker::start);
   }

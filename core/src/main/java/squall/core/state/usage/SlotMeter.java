@@ -304,8 +304,8 @@ public final class SlotMeter {
   /** What the running attempts have cost by now, beyond what they have been charged. */
   public double unchargedCost() {
     return Prices.cost(
-        ledgers.get(BY_QUEUE).accounts().stream()
-            .mapToDouble(it -> (double) (it.cost.soFar(now.clockMs) - it.cost.advance()))
+        (double) ledgers.get(BY_QUEUE).accounts().stream()
+            .mapToLong(it -> it.cost.soFar(now.clockMs) - it.cost.advance())
             .sum());
   }
 
