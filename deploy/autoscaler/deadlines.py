@@ -12,8 +12,6 @@ from .demand import Jobs
 
 # It aims to end a sweep with this share of its window to spare.
 SLACK = 0.1
-# Slack is then bought at a higher price, and from machines that are not reclaimed.
-SLACK_WITH_FALLBACK = 0.05
 # Further sweeps are rented for as if they had no deadline.
 MOST_PAGES = 20
 MOST_SWEEPS = 100
@@ -35,16 +33,11 @@ class Deadlines:
     def __init__(self, api: Api) -> None:
         self._api = api
         self._queued_before: dict[str, int] = {}
-        # A sweep stays among these, or a small fallback would come and go with the slack.
-        self._had_fallback: set[str] = set()
 
     def prepare(self) -> None:
         """Call it before the waiting jobs are read. Any that start later are then still known for
         their sweep's, and not taken for jobs with no deadline."""
         self._queued_before = {sweep["id"]: _queued(sweep) for sweep in self._sweeps()}
-
-    def note_fallback(self) -> None:
-        self._had_fallback = set(self._queued_before)
 
     def schedule(
         self, waiting: Mapping[Jobs, float], wall_s: float, boot_s: float, margin: float
@@ -55,9 +48,8 @@ class Deadlines:
         for sweep in self._sweeps():
             due_s = int(sweep["options"]["deadlineMs"]) / 1000 - wall_s
             window_s = due_s + wall_s - int(sweep["submittedMs"]) / 1000
-            slack = SLACK_WITH_FALLBACK if sweep["id"] in self._had_fallback else SLACK
             # At the very end the slack is drawn on, or any small delay would ask for a huge fleet.
-            aim_s = max(due_s - slack * window_s, due_s / 2)
+            aim_s = max(due_s - SLACK * window_s, due_s / 2)
             outlook = self._outlook(sweep["id"], wall_s + aim_s) if due_s > 0 else {}
             if not outlook.get("slotsNeeded"):
                 continue

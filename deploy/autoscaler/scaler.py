@@ -121,8 +121,6 @@ class Scaler:
     def _schedule(self, waiting: dict[Jobs, float]) -> Schedule:
         if not self._deadlines:
             return Schedule(waiting)
-        if any(group.spec.fallback and group.rental.names for group in self._groups):
-            self._deadlines.note_fallback()
         deliveries = [group.deliveries for group in self._groups]
         margin = sum(it.being_replaced() for it in deliveries)
         margin /= max(1, margin + sum(it.present() for it in deliveries))

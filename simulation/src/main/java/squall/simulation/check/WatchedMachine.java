@@ -1,6 +1,5 @@
 package squall.simulation.check;
 
-import squall.api.UsageBy;
 import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.TextFormat;
@@ -11,6 +10,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import squall.api.Job;
+import squall.api.UsageBy;
 import squall.core.model.Codecs;
 import squall.core.proto.HintsQuery;
 import squall.core.proto.OutboxQuery;
@@ -158,7 +158,8 @@ final class WatchedMachine implements ReplicatedStateMachine {
     compare(hints());
     compare(Query.newBuilder().setOutbox(OutboxQuery.getDefaultInstance()));
     compare(Query.newBuilder().setActions(0));
-    for (UsageBy by : List.of(UsageBy.USAGE_BY_TEAM, UsageBy.USAGE_BY_SWEEP, UsageBy.USAGE_BY_SUBMITTER)) {
+    for (UsageBy by :
+        List.of(UsageBy.USAGE_BY_TEAM, UsageBy.USAGE_BY_SWEEP, UsageBy.USAGE_BY_SUBMITTER)) {
       compare(Query.newBuilder().setUsage(UsageQuery.newBuilder().setBy(by)));
     }
 

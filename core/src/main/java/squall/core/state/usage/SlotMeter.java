@@ -304,9 +304,10 @@ public final class SlotMeter {
   /** What the running attempts have cost by now, beyond what they have been charged. */
   public double unchargedCost() {
     return Prices.cost(
-        (double) ledgers.get(BY_QUEUE).accounts().stream()
-            .mapToLong(it -> it.cost.soFar(now.clockMs) - it.cost.advance())
-            .sum());
+        (double)
+            ledgers.get(BY_QUEUE).accounts().stream()
+                .mapToLong(it -> it.cost.soFar(now.clockMs) - it.cost.advance())
+                .sum());
   }
 
   /** Of a sweep's part, with its running attempts as they stand now. */
