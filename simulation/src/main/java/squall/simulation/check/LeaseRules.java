@@ -178,7 +178,7 @@ final class LeaseRules {
     }
     if (movedJobs && all.getFirst().hasTickMs()) {
       live.entrySet().removeIf(lease -> expired(lease.getKey(), lease.getValue()));
-    } else if (movedJobs && (!orders.isEmpty() || all.stream().anyMatch(LeaseRules::hasFailure))) {
+    } else if (movedJobs && (!orders.isEmpty() || all.stream().anyMatch(this::hasFailure))) {
       live.keySet().removeIf(lease -> now(lease).getState() == JobState.JOB_STATE_CANCELLED);
     }
     forEachPair(all.stream(), replies.stream(), this::grants);
@@ -349,10 +349,20 @@ final class LeaseRules {
   }
 
   /** A failure may reach its sweep's limit, and so cancel other jobs. */
-  private static boolean hasFailure(Commands commands) {
+  private boolean hasFailure(Commands commands) {
     return commands.getFinishesList().stream()
         .anyMatch(
-            end -> end.getCompleted().getExitCode() != 0 || end.hasReferred() || end.hasTroubled());
+            end ->
+                end.getCompleted().getExitCode() != 0
+                    || end.hasReferred()
+                    || end.hasTroubled()
+                    || hasFailedAnyway(end));
+  }
+
+  /** A pass fails if a user has failed its job. */
+  private boolean hasFailedAnyway(Finish end) {
+    JobId job = new JobId(end.getBatch(), end.getIndex());
+    return truth.job(job, true).getState() == JobState.JOB_STATE_FAILED;
   }
 
   private Job now(Held lease) {
