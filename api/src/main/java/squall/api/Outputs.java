@@ -1,6 +1,7 @@
 package squall.api;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import java.util.Optional;
 import java.util.zip.DataFormatException;
 import java.util.zip.Deflater;
@@ -47,6 +48,16 @@ public final class Outputs {
 
   /** Empty unless it is whole, and expands to UTF-8 within the limit on output. */
   public static Optional<ByteString> inflate(ByteString deflated) {
+    return inflateIntoBuffer(deflated)
+        .map(text -> ByteString.copyFrom(BUFFER.get(), 0, text.size()));
+  }
+
+  /** Whether {@link #inflate} would give it. */
+  public static boolean canInflate(ByteString deflated) {
+    return inflateIntoBuffer(deflated).isPresent();
+  }
+
+  private static Optional<ByteString> inflateIntoBuffer(ByteString deflated) {
     Inflater inflater = INFLATER.get();
     inflater.reset();
     inflater.setInput(deflated.toByteArray());
@@ -54,7 +65,8 @@ public final class Outputs {
       byte[] buffer = BUFFER.get();
       int size = inflater.inflate(buffer);
       return inflater.finished() && size <= Limits.OUTPUT_BYTES
-          ? Optional.of(ByteString.copyFrom(buffer, 0, size)).filter(ByteString::isValidUtf8)
+          ? Optional.of(UnsafeByteOperations.unsafeWrap(buffer, 0, size))
+              .filter(ByteString::isValidUtf8)
           : Optional.empty();
     } catch (DataFormatException e) {
       return Optional.empty();

@@ -48,8 +48,7 @@ public final class JobScripts {
     findFaults("The finally script", job.getFinallyScript(), true, faults);
     findFaults("The on-timeout script", job.getOnTimeoutScript(), true, faults);
     Arguments arguments = new Arguments(command);
-    List<Code> inline = arguments.firstShell() < 0 ? List.of() : Code.in(arguments);
-    String code = inline.stream().filter(Code::isShell).map(Code::text).findFirst().orElse("");
+    String code = arguments.firstShell() < 0 ? "" : shellCodeIn(arguments);
     command.forEach(word -> findFaults("The command", word, word.equals(code), faults));
     Predicate<String> isGiven = OtherSchedulers.givenTo(job, command, isSet);
     for (TextFault fault : faults) {
@@ -58,6 +57,10 @@ public final class JobScripts {
       }
     }
     shipped.check(indexes, isGiven, REMEDY);
+  }
+
+  private static String shellCodeIn(Arguments arguments) {
+    return Code.in(arguments).stream().filter(Code::isShell).map(Code::text).findFirst().orElse("");
   }
 
   /** Such a text cannot be sent as it is, so its comments and strings are spared. */

@@ -6,7 +6,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import squall.replication.wire.CommitPosition;
 
 /**
@@ -36,8 +35,10 @@ public final class SeenPositions {
       if (position.getCheck() == 0 || position.equals(answered) || passed.contains(position)) {
         return this;
       }
-      Stream<CommitPosition> all = Stream.concat(Stream.of(position), passed.stream());
-      return new Seen(answered, advancedMs, unchecked, all.limit(MAX_UNCHECKED).toList());
+      List<CommitPosition> latest = new ArrayList<>(MAX_UNCHECKED);
+      latest.add(position);
+      latest.addAll(passed.subList(0, Math.min(passed.size(), MAX_UNCHECKED - 1)));
+      return new Seen(answered, advancedMs, unchecked, latest);
     }
   }
 

@@ -180,7 +180,7 @@ final class Reports {
     boolean deflated = !request.getDeflatedOutput().isEmpty();
     ByteString output = deflated ? request.getDeflatedOutput() : request.getOutputBytes();
     requireSize("output", output.size(), Limits.OUTPUT_BYTES);
-    if (deflated && (!request.getOutput().isEmpty() || Outputs.inflate(output).isEmpty())) {
+    if (deflated && (!request.getOutput().isEmpty() || !Outputs.canInflate(output))) {
       throw INVALID.because(
           "`deflatedOutput` must be raw DEFLATE of at most %d bytes of UTF-8, with no `output`."
               .formatted(Limits.OUTPUT_BYTES));

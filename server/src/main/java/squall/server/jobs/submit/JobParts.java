@@ -55,6 +55,11 @@ record JobParts(ByteString own, Variables variables, ByteString rest) {
         : new JobParts(own.toByteString(), variables, rest.toByteString());
   }
 
+  /** In one array, since a parser reads joined pieces through a buffer of 4 KiB. */
+  ByteString ownWith(Variables some) {
+    return UnsafeByteOperations.unsafeWrap(own.concat(some.encoded()).toByteArray());
+  }
+
   private static JobParts ofRewritten(byte[] job) {
     return of(parse(UnsafeByteOperations.unsafeWrap(job)).toByteArray());
   }

@@ -100,7 +100,7 @@ final class SharedSettings {
       best = improve(key, known, best, all, token);
       own = all.without(best.variables);
     }
-    return new Split(best, JobParts.parse(job.own().concat(own.encoded())));
+    return new Split(best, JobParts.parse(job.ownWith(own)));
   }
 
   /**
