@@ -10,3 +10,6 @@ lineage-6. Found by a model that tested [preemption at a limit](no-preemption-at
 machine, since its room would be counted twice. An order names only slots, so a machine that also lacks memory or a resource still waits for the lease.
 
 **Test.** `PreemptionTest.aJobThatLacksBothPermitsAndAMachineStartsInOneSaveTime`.
+
+**Found beside it.** A permit could arrive a moment before its victim's machine offered the room. The job was then leased to a full machine, where one more job went: in 10 of 32 seeds of
+`justEnoughOfTheTeamsLeastUrgentJobsGo`. While victims' machines keep room for a line, it is now leased to no full machine.

@@ -231,6 +231,7 @@ public final class Preemptions {
     return parts.board().preempting().stream()
         .filter(line -> line.key().getPriority() == need.getPriority())
         .filter(line -> line.key().getShape().equals(need.getShape()))
+        .filter(line -> !inTeams.keepsRoomFor(line))
         .toList();
   }
 

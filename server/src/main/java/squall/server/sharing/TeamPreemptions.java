@@ -71,6 +71,9 @@ final class TeamPreemptions {
   /** Until when their teams keep permits for these, as some server's victims are making way. */
   private final Map<Line, Long> savedUntilMs = new LinkedHashMap<>();
 
+  /** Those of them for which their victims' machines keep the room. */
+  private final Set<Line> withRoom = new HashSet<>();
+
   /** The machines on which other teams' jobs are making way for these at the same time. */
   private final Map<Line, List<Session>> cleared = new LinkedHashMap<>();
 
@@ -96,6 +99,11 @@ final class TeamPreemptions {
     return team.isTeam()
         && team.policy().getMaxRunning() >= slots(line)
         && (line.startableButForTeam() > team.room() / slots(line) || orders.containsKey(line));
+  }
+
+  /** If so, its permits may come a moment before that room is offered, and nobody else need go. */
+  boolean keepsRoomFor(Line line) {
+    return withRoom.contains(line);
   }
 
   void consider(Line line) {
@@ -124,6 +132,7 @@ final class TeamPreemptions {
         .removeIf(it -> it.getValue() < nowMs || it.getKey().startableButForTeam() == 0);
     savedUntilMs.keySet().forEach(it -> priorities.merge(it.sharer(), priority(it), Math::max));
     priorities.forEach(parts.board()::saveForUrgent);
+    withRoom.retainAll(savedUntilMs.keySet());
     for (Line line : List.copyOf(cleared.keySet())) {
       if (!savedUntilMs.containsKey(line)) {
         requireNonNull(cleared.remove(line)).forEach(session -> stopKeeping(session, line));
@@ -147,7 +156,13 @@ final class TeamPreemptions {
   }
 
   private TeamNeed need(Line line) {
-    return TeamNeed.newBuilder().setLine(line.key()).setMakingWay(orders.containsKey(line)).build();
+    return TeamNeed.newBuilder()
+        .setLine(line.key())
+        .setMakingWay(orders.containsKey(line))
+        .setKeepsRoom(
+            orders.getOrDefault(line, Map.of()).keySet().stream()
+                .anyMatch(session -> line.equals(session.pull().keptFor())))
+        .build();
   }
 
   private TeamOpenings answer(TeamNeed need) {
@@ -158,6 +173,9 @@ final class TeamPreemptions {
     if (need.getMakingWay()) {
       if (savedUntilMs.put(line, parts.loop().nowMs() + LINGER_MS / 2) == null) {
         failedStarts.noteEviction(setupKey(line), parts.loop().nowMs());
+      }
+      if (need.getKeepsRoom()) {
+        withRoom.add(line);
       }
       clear(line, need.getClearOrDefault(parts.cluster().self(), 0));
       expire();
