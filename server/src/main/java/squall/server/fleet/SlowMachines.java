@@ -1,7 +1,8 @@
 package squall.server.fleet;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import java.util.List;
-import squall.api.Done;
 import squall.api.MovableJob;
 import squall.api.MovableJobs;
 import squall.api.Slowness;
@@ -15,8 +16,10 @@ import squall.server.call.Calls;
 import squall.server.lease.Session;
 import squall.server.lease.Sessions;
 import squall.server.proto.SpeedCensus;
+import squall.server.proto.SpeedQuestion;
 import squall.server.speed.FleetSpeed;
 import squall.server.speed.LifeTables;
+import squall.server.speed.WantedKinds;
 
 /**
  * Hears how this server's machines get on, tells those that are slow, and picks the jobs that they
@@ -25,6 +28,7 @@ import squall.server.speed.LifeTables;
  */
 final class SlowMachines {
   private static final int SHORTEST_CENSUS_MS = 1_000;
+  private static final int PERIODS_WANTED = 4;
 
   private static final int MOST_PROBES = 4;
   private static final int SLOTS_FOR_PROBES = 2 * MOST_PROBES;
@@ -33,7 +37,8 @@ final class SlowMachines {
   private final FrontParts parts;
   private final Sessions sessions;
   private final Prospects prospects;
-  private final Survey<Done, SpeedCensus> censuses;
+  private final Survey<SpeedQuestion, SpeedCensus> censuses;
+  private final WantedKinds wanted = new WantedKinds();
   private final LifeTables tables = new LifeTables();
   private FleetSpeed fleet = FleetSpeed.UNKNOWN;
   private boolean censusPlanned;
@@ -44,8 +49,13 @@ final class SlowMachines {
     this.sessions = sessions;
     this.prospects = prospects;
     fadedMs = parts.loop().nowMs();
-    Recent<Done, SpeedCensus> own = new Recent<>(parts.loop(), sessions, _ -> ownCensus());
-    censuses = new Survey<>(parts, "speed", Done.parser(), SpeedCensus.parser(), own);
+    censuses =
+        new Survey<>(
+            parts,
+            "speed",
+            SpeedQuestion.parser(),
+            SpeedCensus.parser(),
+            question -> completedFuture(ownCensus(question)));
   }
 
   void hear(Session session, SpeedReport report) {
@@ -65,6 +75,7 @@ final class SlowMachines {
       report.getMovableList().stream().limit(MOST_MOVABLE).forEach(it -> review(session, it));
     }
     if (report.getKindsCount() > 0 || report.getCpuFactor() > 0) {
+      wanted.add(report, parts.loop().nowMs());
       planCensus();
     }
   }
@@ -120,7 +131,8 @@ final class SlowMachines {
     }
     censusPlanned = true;
     Calls.whenDone(
-        censuses.ask(Done.getDefaultInstance()),
+        censuses.ask(
+            wanted.since(parts.loop().nowMs() - (long) PERIODS_WANTED * sessions.speedEveryMs())),
         results -> {
           fleet = new FleetSpeed(results.answers().values());
           allowCensusLater();
@@ -133,12 +145,12 @@ final class SlowMachines {
     parts.loop().schedule(pauseMs, () -> censusPlanned = false);
   }
 
-  private SpeedCensus ownCensus() {
+  private SpeedCensus ownCensus(SpeedQuestion question) {
     tables.fade(parts.loop().nowMs() - fadedMs);
     fadedMs = parts.loop().nowMs();
     SpeedCensus.Builder census = SpeedCensus.newBuilder();
     sessions.alive().forEach(session -> session.speed().addTo(census));
-    tables.addTo(census);
+    tables.addTo(census, question.getKindsList());
     return census.build();
   }
 }

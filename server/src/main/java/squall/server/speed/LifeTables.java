@@ -1,6 +1,7 @@
 package squall.server.speed;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import java.util.List;
 import squall.api.SpeedReport;
 import squall.server.proto.LifeTable;
 import squall.server.proto.SpeedCensus;
@@ -11,7 +12,7 @@ import squall.server.proto.SpeedCensus;
  */
 public final class LifeTables {
   /** The kinds that were heard of least lately make way for new ones. */
-  private static final int MOST_KINDS = 1_024;
+  static final int MOST_KINDS = 1_024;
 
   /** However old they are, so many jobs are remembered in each class. */
   private static final double JOBS_KEPT = 200;
@@ -77,10 +78,13 @@ public final class LifeTables {
     }
   }
 
-  public void addTo(SpeedCensus.Builder census) {
-    for (var entry : byKind.int2ObjectEntrySet()) {
-      Table table = entry.getValue();
-      LifeTable.Builder sent = LifeTable.newBuilder().setKind(entry.getIntKey());
+  public void addTo(SpeedCensus.Builder census, List<Integer> kinds) {
+    for (int kind : kinds) {
+      Table table = byKind.get(kind);
+      if (table == null) {
+        continue;
+      }
+      LifeTable.Builder sent = LifeTable.newBuilder().setKind(kind);
       for (int age = 0; age < table.classes; age++) {
         sent.addExposed((float) table.exposed[age]).addEnded((float) table.ended[age]);
       }

@@ -180,7 +180,7 @@ final class FleetSpeedTest {
             .setMachines(1_000)
             .setLateMachines(lateMachines)
             .putByCpuFactor(1, 1_000);
-    tables.addTo(census);
+    tables.addTo(census, List.of(kind));
     return new FleetSpeed(List.of(census.build()));
   }
 
