@@ -37,7 +37,7 @@ final class Answers implements ReportListener {
   int gatherMs;
 
   private ServerMessage.@Nullable Builder unsent;
-  private List<ByteString> leases = new ArrayList<>();
+  private final List<ByteString> leases = new ArrayList<>();
   private long leaseBytes;
 
   /** Reports and renewals that are not yet answered. */
@@ -140,7 +140,9 @@ final class Answers implements ReportListener {
     if (unsent != null && !closed) {
       if (!leases.isEmpty()) {
         EncodedLeases.attach(leases, unsent);
-        leases = new ArrayList<>();
+        // A list that was only dropped would be old by then. Until it next marked the heap, the
+        // collector would keep its leases, and the whole messages that they came in.
+        leases.clear();
       }
       if (unsent.getRenewalsCount() > 0) {
         unsent.setTimeMs(loop.wallMs());
