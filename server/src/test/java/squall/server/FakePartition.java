@@ -118,6 +118,14 @@ public final class FakePartition {
     memory.values.replaceAll((key, value) -> key[0] == table ? new byte[] {-1} : value);
   }
 
+  /** Saves, and goes on from its store, with nothing cached. */
+  public void reopen() {
+    save();
+    machine.follow();
+    machine = opener.get();
+    machine.lead(log);
+  }
+
   /** The ends of attempts in its log. */
   public List<Finish> finishes() {
     return log.entries.stream()

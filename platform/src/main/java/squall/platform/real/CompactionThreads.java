@@ -2,6 +2,7 @@ package squall.platform.real;
 
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
+import com.google.common.base.Stopwatch;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -58,8 +59,9 @@ final class CompactionThreads {
       List<OwnThread> threads = OwnThread.named(NAME);
       threads.forEach(OwnThread::enterIdleClass);
       awaitStarvation(threads);
-      LOG.info("The store's compactions get too little idle time, and will compete for a while.");
+      Stopwatch took = Stopwatch.createStarted();
       replace();
+      LOG.info("The store's compactions got too little idle time. Restarting them took {}.", took);
       sleepUninterruptibly(ORDINARY_FOR);
       // A compaction that was cut short once must finish, however long it takes.
       while (!OwnThread.named(NAME).stream().allMatch(thread -> thread.status().asleep())) {

@@ -185,6 +185,7 @@ final class LargeInputTest {
   @Test
   void aReplyThatCannotBeBuiltFailsOnlyItsCall() {
     String spoilt = desk.submit(job("spoilt"));
+    IntStream.range(0, 4).forEach(partition -> desk.cluster.partition(partition).reopen());
     IntStream.range(0, 4).forEach(partition -> desk.cluster.partition(partition).spoilTable('C'));
     String sound = desk.submit(job("sound"));
 

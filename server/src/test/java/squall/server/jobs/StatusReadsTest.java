@@ -40,6 +40,7 @@ class StatusReadsTest {
   @Test
   void aJobThatCannotBeReadFailsNoOtherRead() {
     String spoilt = desk.submit(job("spoilt"));
+    partition.reopen();
     partition.spoilTable('C');
     String sound = desk.submit(job("sound"));
 
