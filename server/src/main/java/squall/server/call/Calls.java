@@ -27,7 +27,7 @@ public final class Calls {
    */
   public static <T> void answer(
       Loop loop, StreamObserver<T> caller, Supplier<Supplier<CompletableFuture<T>>> prepare) {
-    answerWith(caller, () -> unlessLeft(loop, caller, prepare.get()));
+    answerWith(caller, () -> unlessLeft(loop, caller, prepare));
   }
 
   /** Answers a call with work that begins on this thread, and may throw a {@link Refusal}. */
@@ -47,13 +47,18 @@ public final class Calls {
         failure -> caller.onError(toStatus(failure)));
   }
 
-  /** Does work on a loop, unless its caller has left by then. Call it as the call begins. */
+  /**
+   * Does what {@code prepare} gives on a loop, unless its caller has left by then. Call it as the
+   * call begins. {@code prepare} may set a handler of its own for a caller who leaves, which
+   * replaces that check.
+   */
   public static <T> CompletableFuture<T> unlessLeft(
-      Loop loop, StreamObserver<T> caller, Supplier<CompletableFuture<T>> work) {
+      Loop loop, StreamObserver<T> caller, Supplier<Supplier<CompletableFuture<T>>> prepare) {
     AtomicBoolean left = new AtomicBoolean();
     if (caller instanceof ServerCallStreamObserver<T> call) {
       call.setOnCancelHandler(() -> left.set(true));
     }
+    Supplier<CompletableFuture<T>> work = prepare.get();
     return on(
         loop,
         () ->

@@ -55,7 +55,9 @@ final class DirectCalls {
     CheckedJobs jobs = submissions.check(request, Caller.TOKEN.get());
     Pipeline here = here();
     var saved = here == null ? null : here.submissions.trySave(jobs);
-    return saved != null ? saved : Calls.unlessLeft(front, caller, () -> submissions.save(jobs));
+    return saved != null
+        ? saved
+        : Calls.unlessLeft(front, caller, () -> () -> submissions.save(jobs));
   }
 
   CompletableFuture<Job> getJob(String text, StreamObserver<Job> caller) {
@@ -63,7 +65,7 @@ final class DirectCalls {
     HiddenValues hidden = new HiddenValues(Caller.TOKEN.get());
     Pipeline here = here();
     return here == null
-        ? Calls.unlessLeft(front, caller, () -> readOnFront(id, hidden))
+        ? Calls.unlessLeft(front, caller, () -> () -> readOnFront(id, hidden))
         : here.lookups.get(id).thenCompose(found -> shown(id, found, hidden));
   }
 
