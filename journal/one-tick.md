@@ -1,6 +1,6 @@
 # A tick, against waking for each message
 
-**Waking won, and no loop rests now:** see [the last section](#near-saturation-and-the-end-of-the-tick).
+**Waking won:** see [the last section](#near-saturation-and-the-end-of-the-tick). Sockets' loops later came to [sleep until the beat](one-pipeline.md), which costs a call no time.
 
 ## The problem
 
