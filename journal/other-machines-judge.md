@@ -165,3 +165,12 @@ If a machine leaves, is drained or vanishes first, its provisional failures stan
 | The job has a retry left, and its machine is not yet suspect | No time: the retry follows |
 | A lone job outside a sweep | A second |
 | Otherwise | About 20 s, and after one such wait a second |
+
+## A conviction that came before the passes
+
+The test of unlike relapses had one seed. A change of timing elsewhere made it fail, and twelve seeds then showed that the fault was old: four failed
+at cabb879b, each with 10 to 14 true failures erased. Thirty or so jobs came back to a sound machine together. Half failed within 10 ms, and convicted it while the
+others were still on their way to a pass. A conviction had waited only for running jobs of the same kind.
+
+Now relapses of unlike work also wait for any running job that began no earlier, for as long as they would for like work. None of 30 seeds fails, and the test has five.
+A broken machine has no such jobs unless some hang, and is then convicted about a minute later.

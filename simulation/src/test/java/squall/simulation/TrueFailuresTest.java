@@ -25,7 +25,7 @@ import squall.simulation.client.Submission;
 
 /** A failure on a sound machine stands, soon and at little cost. */
 final class TrueFailuresTest {
-  private final JudgedFleet fleet = new JudgedFleet(1);
+  private JudgedFleet fleet = new JudgedFleet(1);
   private final Lab lab = fleet.lab;
 
   @Test
@@ -275,8 +275,10 @@ final class TrueFailuresTest {
   }
 
   /** Of many sweeps on a wide machine, some relapse by chance. The rest speak for the machine. */
-  @Test
-  void relapsesOfUnlikeWorkDoNotAddUpOnAMachineThatPassesSome() {
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void relapsesOfUnlikeWorkDoNotAddUpOnAMachineThatPassesSome(long seed) {
+    fleet = new JudgedFleet(seed);
     SplittableRandom coin = new SplittableRandom(1);
     fleet.fails =
         lease -> lease.getAttempt() == 1 || (lease.getAttempt() > 2 && coin.nextBoolean());

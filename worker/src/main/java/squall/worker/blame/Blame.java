@@ -366,7 +366,9 @@ public final class Blame {
     List<ProvisionalFailure> relapsed = Evidence.strongest(refuted, it -> it.rounds);
     int relapses = relapsed.stream().mapToInt(it -> it.rounds).sum();
     if (relapses >= enough) {
-      convict(relapses, relapsed);
+      if (!awaitsOtherWork(relapsed)) {
+        convict(relapses, relapsed);
+      }
       return;
     }
     boolean areTooFew = Evidence.weigh(open().toList(), Blame::refutationsInSight) < enough;
@@ -382,6 +384,18 @@ public final class Blame {
         take(failure, Step.STEP_RETURN);
       }
     }
+  }
+
+  /**
+   * Relapses of unlike work add up only on a machine that passes nothing. Failures come sooner than
+   * passes, so the jobs that began with them must first have had their time.
+   */
+  private boolean awaitsOtherWork(List<ProvisionalFailure> relapsed) {
+    long nowMs = scheduler.nowMs();
+    return !relapsed.stream().allMatch(it -> it.isLike(relapsed.getFirst().lease))
+        && relapsed.stream()
+            .anyMatch(
+                it -> nowMs - it.endedAtMs < it.surelyOutlastMs() && running.any(it::precedes));
   }
 
   private static int refutationsInSight(ProvisionalFailure failure) {

@@ -115,7 +115,12 @@ final class ProvisionalFailure {
   }
 
   void notePass(HeldLease other) {
-    otherWorkPassed |= other.command.beganAtMs() >= lease.command.beganAtMs();
+    otherWorkPassed |= precedes(other);
+  }
+
+  /** Whether that job began no earlier than this one. */
+  boolean precedes(HeldLease other) {
+    return other.command.beganAtMs() >= lease.command.beganAtMs();
   }
 
   /** It neither stands nor is erased yet. */
