@@ -170,6 +170,7 @@ class ExamplesTest(unittest.TestCase):
         self.assertIn(len(refused), range(max(1, len(OUTAGE) - len(unheard)), len(OUTAGE) + 1))
 
     def whole_log(self, job: Job) -> str:
+        self.assertIn("log", job.raw["result"], (job.raw, self.fleet.reclaimed))
         log = Path(self.folder, "whole.log")
         self.admin.fetch_log(job.id, log)
         return log.read_text()
