@@ -1,12 +1,16 @@
 package squall.core.state.batch;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.JobChanges;
+import squall.api.JobSpec;
 import squall.core.model.Changes;
 import squall.core.model.Codecs;
 import squall.core.model.Footprints;
+import squall.core.model.ScarceThings;
 import squall.core.proto.StoredUpdate;
 
 /**
@@ -23,6 +27,11 @@ public final class Updates {
 
   /** Oldest first. None is dropped, so a spread sweep's home has as many as it has announced. */
   private final List<Update> updates = new ArrayList<>(1);
+
+  // The last job asked about, which most others are like: its updates, and what follows from them.
+  private final BitSet lastApplied = new BitSet();
+  private JobChanges last = Changes.NONE;
+  private @Nullable List<ScarceThings.Need> lastThings;
 
   Updates(List<StoredUpdate> stored) {
     for (StoredUpdate one : stored) {
@@ -78,11 +87,31 @@ public final class Updates {
   }
 
   JobChanges of(int index) {
-    JobChanges all = Changes.NONE;
-    for (Update one : updates) {
-      all = one.jobs.contains(index) ? Changes.merge(all, one.changes) : all;
+    boolean same = true;
+    for (int i = 0; i < updates.size(); i++) {
+      boolean applies = updates.get(i).jobs.contains(index);
+      same &= applies == lastApplied.get(i);
+      lastApplied.set(i, applies);
     }
-    return all;
+    if (!same) {
+      last =
+          lastApplied.stream()
+              .mapToObj(i -> updates.get(i).changes)
+              .reduce(Changes.NONE, Changes::merge);
+      lastThings = null;
+    }
+    return last;
+  }
+
+  /** What a job that has these settings but for its updates needs, besides slots and memory. */
+  List<ScarceThings.Need> things(int index, JobSpec spec) {
+    JobChanges changes = of(index);
+    if (lastThings == null) {
+      lastThings =
+          ScarceThings.of(
+              Changes.labels(changes, spec.getRequireMap()), spec.getUseMap(), spec.getPool());
+    }
+    return lastThings;
   }
 
   /** Those that were for the whole batch, and so stand for its settings. */
