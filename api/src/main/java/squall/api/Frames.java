@@ -12,6 +12,9 @@ public final class Frames {
   /** A worker's connection, which a server keeps on threads that callers never use. */
   public static final String WORKER_PROTOCOL = "squall-worker/1";
 
+  /** What a worker that holds no lease calls that in its TLS hello. Its handshake can wait. */
+  public static final String NEW_WORKER_PROTOCOL = WORKER_PROTOCOL + " new";
+
   public static final String CLIENT_PROTOCOL = "squall-client/1";
 
   public static final int HEADER_BYTES = 9;

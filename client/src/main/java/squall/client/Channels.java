@@ -1,5 +1,7 @@
 package squall.client;
 
+import static java.util.Objects.requireNonNullElseGet;
+
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.EventLoop;
@@ -17,7 +19,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 import squall.api.Frames;
 
 /**
@@ -85,28 +89,40 @@ public final class Channels implements AutoCloseable {
 
   /** The same for a worker, which servers keep apart from callers. */
   public FrameChannel openForWorker(ServerUrl server) {
-    return openForWorker(server, nextThread(), NioSocketChannel::new);
+    return openForWorker(server, true);
+  }
+
+  /** A busy server takes workers that hold leases first. */
+  public FrameChannel openForWorker(ServerUrl server, boolean holdsLeases) {
+    return openForWorker(server, holdsLeases, nextThread(), NioSocketChannel::new);
   }
 
   /** A worker's channel on a thread and a socket of the caller's choice. */
   public FrameChannel openForWorker(
-      ServerUrl server, EventLoop loop, ChannelFactory<NioSocketChannel> sockets) {
-    return open(server, Frames.WORKER_PROTOCOL, loop, sockets);
+      ServerUrl server, boolean holdsLeases, EventLoop loop, ChannelFactory<NioSocketChannel> sockets) {
+    String first = holdsLeases ? Frames.WORKER_PROTOCOL : Frames.NEW_WORKER_PROTOCOL;
+    return open(server, Frames.WORKER_PROTOCOL, first, loop, sockets);
   }
 
   FrameChannel open(ServerUrl server, EventLoop loop) {
-    return open(server, Frames.CLIENT_PROTOCOL, loop, NioSocketChannel::new);
+    return open(server, Frames.CLIENT_PROTOCOL, Frames.CLIENT_PROTOCOL, loop, NioSocketChannel::new);
   }
 
+  /** What {@code firstProtocol} says in a TLS hello may not hold for a later connection. */
   private FrameChannel open(
-      ServerUrl server, String protocol, EventLoop loop, ChannelFactory<NioSocketChannel> sockets) {
+      ServerUrl server, String protocol, String firstProtocol, EventLoop loop, ChannelFactory<NioSocketChannel> sockets) {
+    Supplier<SslContext> contexts = null;
+    if (server.tls()) {
+      AtomicReference<@Nullable SslContext> first = new AtomicReference<>(tls(firstProtocol));
+      contexts = () -> requireNonNullElseGet(first.getAndSet(null), () -> tls(protocol));
+    }
     var greeting =
         new FrameChannel.Greeting(
             protocol,
             settings.token().secret(),
             position,
             keeper,
-            server.tls() ? tls(protocol) : null);
+            contexts);
     return new FrameChannel(
         new Bootstrap().channelFactory(sockets), hostNames, loop, server, greeting);
   }

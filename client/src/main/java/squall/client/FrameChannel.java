@@ -43,6 +43,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import squall.api.Frames;
 import squall.api.Leaders;
@@ -82,7 +83,7 @@ public final class FrameChannel extends io.grpc.Channel implements AutoCloseable
       String token,
       AtomicReference<String> position,
       PositionKeeper keeper,
-      @Nullable SslContext tls) {}
+      @Nullable Supplier<SslContext> tls) {}
 
   private final Bootstrap bootstrap;
   private final HostNames hostNames;
@@ -298,11 +299,11 @@ public final class FrameChannel extends io.grpc.Channel implements AutoCloseable
           greeting.protocol().equals(Frames.WORKER_PROTOCOL)
               ? null
               : loop.scheduleWithFixedDelay(this::checkSilence, SILENCE_S, SILENCE_S, SECONDS);
-      SslContext tls = greeting.tls();
+      Supplier<SslContext> tls = greeting.tls();
       if (tls == null) {
         write(Unpooled.copiedBuffer(greeting.protocol(), US_ASCII));
       } else if (socket.isOpen()) {
-        SslHandler handler = tls.newHandler(socket.alloc(), host(), server.port());
+        SslHandler handler = tls.get().newHandler(socket.alloc(), host(), server.port());
         handler.setHandshakeTimeoutMillis(0);
         socket.pipeline().addFirst(handler);
       }

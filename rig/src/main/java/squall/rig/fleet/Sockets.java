@@ -33,12 +33,12 @@ final class Sockets implements NetworkLink.Lender {
   }
 
   @Override
-  public FrameChannel open(ServerUrl server) {
+  public FrameChannel open(ServerUrl server, boolean holdsLeases) {
     if (sharedForEachServer == 0) {
-      return connect(server);
+      return connect(server, holdsLeases);
     }
     ArrayDeque<FrameChannel> pool = shared.computeIfAbsent(server, _ -> new ArrayDeque<>());
-    FrameChannel channel = pool.size() < sharedForEachServer ? connect(server) : pool.remove();
+    FrameChannel channel = pool.size() < sharedForEachServer ? connect(server, holdsLeases) : pool.remove();
     pool.add(channel);
     return channel;
   }
@@ -60,9 +60,9 @@ final class Sockets implements NetworkLink.Lender {
     open.forEach(FrameChannel::close);
   }
 
-  private FrameChannel connect(ServerUrl server) {
+  private FrameChannel connect(ServerUrl server, boolean holdsLeases) {
     FrameChannel channel =
-        channels.openForWorker(server, loop, () -> new CountedSocket(connections));
+        channels.openForWorker(server, holdsLeases, loop, () -> new CountedSocket(connections));
     channel.onServers(urls -> listed = urls);
     open.add(channel);
     return channel;

@@ -146,6 +146,11 @@ final class TappedLink implements ServerTransport {
       }
     }
 
+    @Override
+    public boolean holdsLeases() {
+      return worker.holdsLeases();
+    }
+
     void closeWire() {
       if (wire != null) {
         wire.close();

@@ -269,6 +269,11 @@ public final class Connection {
     }
 
     @Override
+    public boolean holdsLeases() {
+      return owner.holdsLeases();
+    }
+
+    @Override
     public void onMessage(ServerMessage message) {
       if (!equals(session)) {
         return;

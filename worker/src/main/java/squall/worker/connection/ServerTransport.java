@@ -28,6 +28,11 @@ public interface ServerTransport {
   interface Listener {
     void onMessage(ServerMessage message);
 
+    /** Asked as the stream opens, since a busy server takes such workers first. */
+    default boolean holdsLeases() {
+      return true;
+    }
+
     /** The stream could not be opened, or has ended. */
     void onBreak(Status status);
   }

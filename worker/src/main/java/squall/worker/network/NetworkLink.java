@@ -37,7 +37,7 @@ public final class NetworkLink implements ServerTransport {
 
   /** Lends a link the channel for each of its streams. */
   public interface Lender {
-    FrameChannel open(ServerUrl server);
+    FrameChannel open(ServerUrl server, boolean holdsLeases);
 
     void done(FrameChannel channel);
 
@@ -74,7 +74,7 @@ public final class NetworkLink implements ServerTransport {
 
   @Override
   public Stream open(String url, Listener listener) {
-    FrameChannel channel = lender.open(ServerUrl.parse(url));
+    FrameChannel channel = lender.open(ServerUrl.parse(url), listener.holdsLeases());
     newest = channel;
     ClientCall<WorkerMessage, ServerMessage> call =
         channel.newCall(LeasesGrpc.getWorkMethod(), CallOptions.DEFAULT);
@@ -161,8 +161,8 @@ public final class NetworkLink implements ServerTransport {
     }
 
     @Override
-    public FrameChannel open(ServerUrl server) {
-      FrameChannel channel = channels.openForWorker(server);
+    public FrameChannel open(ServerUrl server, boolean holdsLeases) {
+      FrameChannel channel = channels.openForWorker(server, holdsLeases);
       channel.onServers(urls -> listed = urls);
       return channel;
     }

@@ -32,11 +32,13 @@ import squall.api.Frames;
 /**
  * Sits on the listening socket. It reads each connection's first bytes, which name its protocol,
  * and then passes it to the workers' loops or the callers', through their {@link HandshakeLine}.
- * The accepting thread owns all this.
+ * Workers with no lease have a line of their own, which yields to all others. The accepting thread
+ * owns all this.
  */
 public final class Acceptor extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(Acceptor.class);
   private static final ByteBuf WORKER = name(Frames.WORKER_PROTOCOL);
+  private static final ByteBuf NEW_WORKER = name(Frames.NEW_WORKER_PROTOCOL);
   private static final ByteBuf CLIENT = name(Frames.CLIENT_PROTOCOL);
   private static final int TLS_HEADER_BYTES = 5;
   private static final int TLS_HANDSHAKE = 22;
@@ -74,6 +76,7 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
   private final @Nullable SslContext tls;
   private final Http http;
   private final Line workers;
+  private final Line newWorkers;
   private final Line callers;
 
   public Acceptor(
@@ -92,14 +95,23 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
     this.http = http;
     this.workers =
         new Line(
-            workers.group, new HandshakeLine(thread, workers.count, WORKERS_AT_ONCE_PER_LOOP, 0));
+            workers.group, new HandshakeLine(thread, workers.count, WORKERS_AT_ONCE_PER_LOOP, 0, () -> false));
+    this.newWorkers =
+        new Line(
+            workers.group,
+            new HandshakeLine(thread, workers.count, WORKERS_AT_ONCE_PER_LOOP, 0, this::othersWait));
     this.callers =
         new Line(
             callers.group,
-            new HandshakeLine(thread, callers.count, CALLERS_AT_ONCE_PER_LOOP, CALLERS_REST));
+            new HandshakeLine(thread, callers.count, CALLERS_AT_ONCE_PER_LOOP, CALLERS_REST, () -> false));
   }
 
-  /** Any thread may ask. */
+  /** A new fleet has nothing to lose, and nothing to do until its jobs have been accepted. */
+  private boolean othersWait() {
+    return guard.load.changesAreLate() || workersWaitMs() > 0;
+  }
+
+  /** Of those that may hold leases. Any thread may ask. */
   public long workersWaitMs() {
     return workers.handshakes.longestWaitMs();
   }
@@ -184,7 +196,7 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
         boolean worker = speaks(WORKER);
         framed = worker || speaks(CLIENT);
         admitted = connections.admits(channel, worker);
-        line = worker ? workers : callers;
+        line = !worker ? callers : speaks(NEW_WORKER) ? newWorkers : workers;
         line.handshakes.add(this);
         if (tls == null && !framed && !speaks(HTTP_2)) {
           var _ = listener.executor().schedule(this::turnAway, LONGEST_WAIT_MS, MILLISECONDS);

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.Iterables;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,6 +24,9 @@ import java.util.SequencedSet;
  * <p>A caller who hears nothing for a second sends a copy to another server. If all waited their
  * turn for that long, each call would be carried out several times. So one that is no longer fresh
  * is <em>late</em>, and begins only when no fresh call of a light connection waits.
+ *
+ * <p>A turn is one call, whether of one job or of a thousand. So a few large ones may pass the queue,
+ * or a campaign could not be loaded at a server that single jobs keep busy.
  *
  * <p>Only a {@link CallWindow} of calls is in progress, so that a flood waits here, where others
  * can pass it, and not in a partition, where they cannot.
@@ -79,6 +83,8 @@ final class CallQueue {
   /** Heavy readers' part of their window while changes are late. */
   private static final int YIELDING_SHARE = 16;
 
+  private static final int MOST_PASSING = 8;
+
   private static final Comparator<Flow> BY_TURN = Comparator.comparingLong(flow -> flow.turn);
 
   private static final long NEVER = Long.MIN_VALUE / 2;
@@ -95,6 +101,10 @@ final class CallQueue {
 
   /** The light connections' calls that are no longer fresh, in the order that they became so. */
   private final ArrayDeque<IncomingCall> late = new ArrayDeque<>();
+
+  // The large changes that pass the queue: those that have yet to begin, and the others.
+  private final ArrayDeque<IncomingCall> passing = new ArrayDeque<>();
+  private final List<IncomingCall> passed = new ArrayList<>();
 
   /** When a call last became late. */
   private long lateMs = NEVER;
@@ -143,6 +153,10 @@ final class CallQueue {
     if (waiting++ == 0 && paused.isEmpty()) {
       emptyMs = call.queuedMs;
     }
+    if (mayPass(call, flow)) {
+      passing.add(call);
+      return;
+    }
     if (flow.calls.isEmpty()) {
       // A whole round may take longer than a call stays fresh, so a missed turn counts.
       flow.turn = Math.max(flow.turn, turn - 1);
@@ -152,6 +166,14 @@ final class CallQueue {
     if (flow.calls.size() >= CALLS_TO_PAUSE && !isReadOn(flow, call.queuedMs)) {
       flow.pause();
     }
+  }
+
+  private boolean mayPass(IncomingCall call, Flow flow) {
+    if (callClass != CallClass.CHANGE || !call.isLarge() || flow.isHeavy(call.queuedMs)) {
+      return false;
+    }
+    passed.removeIf(earlier -> !earlier.inWindow);
+    return flow.calls.isEmpty() && passing.size() + passed.size() < MOST_PASSING;
   }
 
   private boolean isBurstOfReads(Flow crowded, long nowMs) {
@@ -175,6 +197,10 @@ final class CallQueue {
     }
     long nowMs = nowMs();
     window.adapt(loop.guard.load, nowMs);
+    while (!passing.isEmpty()) {
+      passed.add(passing.remove());
+      begin(passed.getLast(), nowMs);
+    }
     while (window.hasRoom()) {
       if (!flows.isEmpty()) {
         begin(takeTurn(flows.remove(), nowMs), nowMs);
@@ -264,6 +290,9 @@ final class CallQueue {
           flow.pause();
         }
       }
+    }
+    if (callClass == CallClass.CHANGE && !late.isEmpty()) {
+      loop.guard.load.noteLateChanges();
     }
     refuseOverdue(nowMs);
     flows.removeIf(flow -> flow.calls.isEmpty());

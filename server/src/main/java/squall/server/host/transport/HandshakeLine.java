@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class HandshakeLine {
   private static final long LONGEST_REST_NANOS = 5_000_000;
+  private static final long YIELDING_REST_NANOS = 40_000_000;
   private static final long RUSH_NANOS = 250_000_000;
 
   /** A connection that waits. */
@@ -30,12 +32,17 @@ final class HandshakeLine {
   private final int loops;
   private final int atOncePerLoop;
   private final int rest;
+  private final BooleanSupplier yields;
   private int free;
   private int onTheirWay;
   private volatile @Nullable Long firstCameNanos;
 
-  /** A handshake is followed by {@code rest} times as long for its loop's other work. */
-  HandshakeLine(EventExecutor thread, int loops, int atOncePerLoop, int rest) {
+  /**
+   * A handshake is followed by {@code rest} times as long for its loop's other work. While the line
+   * {@code yields}, each of its places takes only 25 a second.
+   */
+  HandshakeLine(EventExecutor thread, int loops, int atOncePerLoop, int rest, BooleanSupplier yields) {
+    this.yields = yields;
     this.thread = thread;
     this.loops = loops;
     this.atOncePerLoop = atOncePerLoop;
@@ -69,7 +76,8 @@ final class HandshakeLine {
   /** A loop has just taken one, so it is sent as many as there are places for. */
   void done(long tookNanos) {
     onTheirWay--;
-    var _ = thread.schedule(this::rested, restNanos(tookNanos), NANOSECONDS);
+    long restNanos = yields.getAsBoolean() ? YIELDING_REST_NANOS : restNanos(tookNanos);
+    var _ = thread.schedule(this::rested, restNanos, NANOSECONDS);
     advanceTo(Integer.MAX_VALUE);
   }
 

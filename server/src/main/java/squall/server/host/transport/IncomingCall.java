@@ -122,6 +122,11 @@ public abstract sealed class IncomingCall extends ServerCall<Message, Message>
   /** Its turn has come. */
   abstract void begin();
 
+  /** Whether a request that waits to begin may hold many jobs. */
+  boolean isLarge() {
+    return false;
+  }
+
   /** Called now and then. Ends a call whose message has made no progress since the last time. */
   abstract void checkStuck();
 

@@ -13,12 +13,15 @@ import java.util.function.LongSupplier;
 final class Load {
   private static final int BETWEEN_ROUNDS_MS = 20;
 
+  private static final int LATE_FOR_MS = 500;
+
   private final List<? extends Executor> loops;
   private final LongSupplier entryMs;
   private final AtomicInteger loopsToPass = new AtomicInteger();
   private volatile long roundBeganMs = CallLoop.nowMs() - BETWEEN_ROUNDS_MS;
   private volatile long lastRoundMs;
   private volatile long rounds;
+  private volatile long lateUntilMs = Long.MIN_VALUE;
 
   Load(List<? extends Executor> loops, LongSupplier entryMs) {
     this.loops = loops;
@@ -27,6 +30,15 @@ final class Load {
 
   long delayMs() {
     return Math.max(roundMs(), entryMs.getAsLong());
+  }
+
+  /** Submissions or actions that are no part of a flood have waited long to begin. */
+  void noteLateChanges() {
+    lateUntilMs = CallLoop.nowMs() + LATE_FOR_MS;
+  }
+
+  boolean changesAreLate() {
+    return CallLoop.nowMs() < lateUntilMs;
   }
 
   /** Of the last round or the present one. Asking keeps rounds going. */

@@ -67,6 +67,11 @@ final class SingleCall extends IncomingCall {
   }
 
   @Override
+  boolean isLarge() {
+    return request != null && request.length >= Unpackers.LARGE_BYTES;
+  }
+
+  @Override
   public void halfClose() {
     if (!received) {
       fail(Refusal.Kind.INVALID.because("The call ended before its request was whole."));

@@ -15,7 +15,8 @@ class HandshakeLineTest {
 
   private final MockTicker clock = Ticker.newMockTicker();
   private final EmbeddedChannel thread = EmbeddedChannel.builder().ticker(clock).build();
-  private final HandshakeLine line = new HandshakeLine(thread.eventLoop(), 1, 16, 2);
+  private boolean yields;
+  private final HandshakeLine line = new HandshakeLine(thread.eventLoop(), 1, 16, 2, () -> yields);
   private final List<Integer> handedOver = new ArrayList<>();
   private int arrived;
   private int done;
@@ -36,6 +37,16 @@ class HandshakeLineTest {
     run(1, 3_000);
 
     assertThat(done).isBetween(700, 1_100);
+  }
+
+  @Test
+  void aLineThatYieldsStillMoves() {
+    yields = true;
+    arrive(3_000);
+
+    run(1, 1_000);
+
+    assertThat(done).isBetween(300, 16 * 26);
   }
 
   @Test

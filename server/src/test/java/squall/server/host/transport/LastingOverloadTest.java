@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import squall.api.SubmitRequest;
 
 /** Many modest callers together ask for more than the partitions can do. */
 class LastingOverloadTest {
@@ -132,6 +133,22 @@ class LastingOverloadTest {
 
     assertThat(quiet.answered).isEqualTo(MEASURE_S);
     assertThat(busy.hintsMs.getAverage()).isGreaterThan(3 * ReadyRefusals.MEAN_HINT_MS);
+  }
+
+  @Test
+  void aFewLargeSubmissionsPassTheSingleOnesThatAreLate() {
+    SimulatedPort port = new SimulatedPort(250);
+    pass(port, 2, new Crowd(port, port.submit, 1_000, 1_000));
+    assertThat(port.changesAreLate()).isTrue();
+    int singles = port.changesWaiting();
+    byte[] large = SubmitRequest.newBuilder().setKey("k".repeat(20_000)).build().toByteArray();
+
+    for (int i = 0; i < 20; i++) {
+      port.call(port.connect(), port.submit, large, () -> {}, _ -> {});
+    }
+    port.passOneMs();
+
+    assertThat(port.changesWaiting() - singles).isBetween(10, 12);
   }
 
   @Test

@@ -86,10 +86,22 @@ final class SimulatedPort {
 
   /** Makes a call. A refusal gives its hint. */
   void call(ClientConnection from, ApiMethod method, Runnable answered, IntConsumer refused) {
+    call(from, method, new byte[0], answered, refused);
+  }
+
+  void call(ClientConnection from, ApiMethod method, byte[] request, Runnable answered, IntConsumer refused) {
     IncomingCall call = IncomingCall.of(method, from, new Outcome(answered, refused));
     if (call.open(USER)) {
-      call.receive(new byte[0]);
+      call.receive(request);
     }
+  }
+
+  int changesWaiting() {
+    return loop.queueOf(CallClass.CHANGE).waiting();
+  }
+
+  boolean changesAreLate() {
+    return loop.guard.load.changesAreLate();
   }
 
   void after(long ms, Runnable task) {
