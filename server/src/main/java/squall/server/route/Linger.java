@@ -27,6 +27,9 @@ public final class Linger {
   /** Reports wait longer where there are more links, so a server's entries a second stay level. */
   private static final int PARTITIONS_FOR_A_GRANTS_WAIT = 20;
 
+  /** With more than this, there are many servers, and each sends its counts to all the others. */
+  private static final int PARTITIONS_OF_FEW_SERVERS = 12;
+
   /** Slots that are filled more often than this would lose over 0.5% to the wait for a grant. */
   private static final int SHORT_JOB_MS = 10_000;
 
@@ -45,6 +48,7 @@ public final class Linger {
 
   private final Loop loop;
   private final int beatsForReports;
+  private final int beatsForCounts;
   private final int manyWorkers;
   private final Long2ObjectMap<List<Runnable>> due = new Long2ObjectOpenHashMap<>();
 
@@ -64,6 +68,7 @@ public final class Linger {
     this.loop = loop;
     reviewedMs = loop.nowMs();
     this.manyWorkers = Math.max(1, manyWorkers);
+    beatsForCounts = BEATS_FOR_GRANTS * (partitions > PARTITIONS_OF_FEW_SERVERS ? 4 : 2);
     beatsForReports =
         BEATS_FOR_GRANTS * Math.clamp(Math.ceilDiv(partitions, PARTITIONS_FOR_A_GRANTS_WAIT), 1, 5);
   }
@@ -121,7 +126,7 @@ public final class Linger {
 
   /** How long other servers' grants and results may go unheard of. It is 0 at a quiet server. */
   public int countsMs() {
-    return fleetMs == 1 || jobsAreShort ? 0 : 2 * reportsMs();
+    return fleetMs == 1 || jobsAreShort ? 0 : fleetMs * beatsForCounts;
   }
 
   /** Runs a task at a time, in one turn of the loop with all others for that time. */
