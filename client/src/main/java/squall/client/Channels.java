@@ -99,30 +99,33 @@ public final class Channels implements AutoCloseable {
 
   /** A worker's channel on a thread and a socket of the caller's choice. */
   public FrameChannel openForWorker(
-      ServerUrl server, boolean holdsLeases, EventLoop loop, ChannelFactory<NioSocketChannel> sockets) {
+      ServerUrl server,
+      boolean holdsLeases,
+      EventLoop loop,
+      ChannelFactory<NioSocketChannel> sockets) {
     String first = holdsLeases ? Frames.WORKER_PROTOCOL : Frames.NEW_WORKER_PROTOCOL;
     return open(server, Frames.WORKER_PROTOCOL, first, loop, sockets);
   }
 
   FrameChannel open(ServerUrl server, EventLoop loop) {
-    return open(server, Frames.CLIENT_PROTOCOL, Frames.CLIENT_PROTOCOL, loop, NioSocketChannel::new);
+    return open(
+        server, Frames.CLIENT_PROTOCOL, Frames.CLIENT_PROTOCOL, loop, NioSocketChannel::new);
   }
 
   /** What {@code firstProtocol} says in a TLS hello may not hold for a later connection. */
   private FrameChannel open(
-      ServerUrl server, String protocol, String firstProtocol, EventLoop loop, ChannelFactory<NioSocketChannel> sockets) {
+      ServerUrl server,
+      String protocol,
+      String firstProtocol,
+      EventLoop loop,
+      ChannelFactory<NioSocketChannel> sockets) {
     Supplier<SslContext> contexts = null;
     if (server.tls()) {
       AtomicReference<@Nullable SslContext> first = new AtomicReference<>(tls(firstProtocol));
       contexts = () -> requireNonNullElseGet(first.getAndSet(null), () -> tls(protocol));
     }
     var greeting =
-        new FrameChannel.Greeting(
-            protocol,
-            settings.token().secret(),
-            position,
-            keeper,
-            contexts);
+        new FrameChannel.Greeting(protocol, settings.token().secret(), position, keeper, contexts);
     return new FrameChannel(
         new Bootstrap().channelFactory(sockets), hostNames, loop, server, greeting);
   }

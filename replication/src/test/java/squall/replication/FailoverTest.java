@@ -2,11 +2,14 @@ package squall.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import squall.platform.sim.SimNetwork.BadLink;
 import squall.replication.SimCluster.Box;
+import squall.replication.wire.Envelope;
+import squall.replication.wire.Vote;
 
 /** How soon a silent server is replaced, and which silences replace nobody. */
 class FailoverTest {
@@ -59,6 +62,25 @@ class FailoverTest {
     cluster.world.runFor(120_000);
 
     assertThat(elections(cluster)).isEqualTo(before);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, true", "1, false"})
+  void aPreVoteCountsOnlyForTheTermThatItWasGivenFor(int termsLate, boolean counts) {
+    SimCluster cluster = SimCluster.of(3, 1, 3, Tuning.DEFAULT);
+    List<Box> followers = cluster.others(cluster.leader(0));
+    Box asker = followers.getFirst();
+    Wires wires = new Wires(cluster.world);
+    cluster.world.network().isolate(asker.host);
+    Envelope ballot = wires.await(sent -> sent.from(asker) && sent.message().hasBallot()).message();
+
+    Vote.Builder vote = Vote.newBuilder().setPre(true).setGranted(true);
+    Envelope.Builder answer = Envelope.newBuilder().setTerm(ballot.getTerm() - termsLate);
+    answer.setVote(vote.setForStart(ballot.getStart()));
+    wires.deliver(new Wires.Sent(followers.getLast().name, asker.name, answer.build()));
+    cluster.world.runFor(50);
+
+    assertThat(wires.seen.stream().anyMatch(Wires.Sent::isRealBallot)).isEqualTo(counts);
   }
 
   private static SimCluster calm(int servers) {

@@ -148,7 +148,11 @@ public final class Consensus {
       case BALLOT -> handle(as.ballot(message.getBallot()));
       case TAKE_OVER -> handle(as.takeOver(message.getTakeOver()));
       default -> {
-        handle(as.vote(message.getVote()));
+        // The library would count a late pre-vote for this term as one for the next. The replica
+        // would then depose the leader for which it had just voted.
+        if (!isPreVoteFor(log.term(), message)) {
+          handle(as.vote(message.getVote()));
+        }
         // The library ignores the term of a refused pre-vote. The replica with the best log could
         // then stay too many terms behind ever to be elected.
         if (!message.getVote().getGranted() && message.getTerm() > log.term() + 1) {
@@ -156,6 +160,12 @@ public final class Consensus {
         }
       }
     }
+  }
+
+  private static boolean isPreVoteFor(int term, Envelope message) {
+    return message.getVote().getPre()
+        && message.getVote().getGranted()
+        && message.getTerm() == term;
   }
 
   /** Has the library check on its leader now, and not when its timer next fires. */

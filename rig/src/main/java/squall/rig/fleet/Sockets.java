@@ -38,7 +38,8 @@ final class Sockets implements NetworkLink.Lender {
       return connect(server, holdsLeases);
     }
     ArrayDeque<FrameChannel> pool = shared.computeIfAbsent(server, _ -> new ArrayDeque<>());
-    FrameChannel channel = pool.size() < sharedForEachServer ? connect(server, holdsLeases) : pool.remove();
+    FrameChannel channel =
+        pool.size() < sharedForEachServer ? connect(server, holdsLeases) : pool.remove();
     pool.add(channel);
     return channel;
   }

@@ -95,15 +95,18 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
     this.http = http;
     this.workers =
         new Line(
-            workers.group, new HandshakeLine(thread, workers.count, WORKERS_AT_ONCE_PER_LOOP, 0, () -> false));
+            workers.group,
+            new HandshakeLine(thread, workers.count, WORKERS_AT_ONCE_PER_LOOP, 0, () -> false));
     this.newWorkers =
         new Line(
             workers.group,
-            new HandshakeLine(thread, workers.count, WORKERS_AT_ONCE_PER_LOOP, 0, this::othersWait));
+            new HandshakeLine(
+                thread, workers.count, WORKERS_AT_ONCE_PER_LOOP, 0, this::othersWait));
     this.callers =
         new Line(
             callers.group,
-            new HandshakeLine(thread, callers.count, CALLERS_AT_ONCE_PER_LOOP, CALLERS_REST, () -> false));
+            new HandshakeLine(
+                thread, callers.count, CALLERS_AT_ONCE_PER_LOOP, CALLERS_REST, () -> false));
   }
 
   /** A new fleet has nothing to lose, and nothing to do until its jobs have been accepted. */

@@ -25,8 +25,8 @@ import java.util.SequencedSet;
  * turn for that long, each call would be carried out several times. So one that is no longer fresh
  * is <em>late</em>, and begins only when no fresh call of a light connection waits.
  *
- * <p>A turn is one call, whether of one job or of a thousand. So a few large ones may pass the queue,
- * or a campaign could not be loaded at a server that single jobs keep busy.
+ * <p>A turn is one call, whether of one job or of a thousand. So a few large ones may pass the
+ * queue, or a campaign could not be loaded at a server that single jobs keep busy.
  *
  * <p>Only a {@link CallWindow} of calls is in progress, so that a flood waits here, where others
  * can pass it, and not in a partition, where they cannot.

@@ -41,7 +41,8 @@ final class HandshakeLine {
    * A handshake is followed by {@code rest} times as long for its loop's other work. While the line
    * {@code yields}, each of its places takes only 25 a second.
    */
-  HandshakeLine(EventExecutor thread, int loops, int atOncePerLoop, int rest, BooleanSupplier yields) {
+  HandshakeLine(
+      EventExecutor thread, int loops, int atOncePerLoop, int rest, BooleanSupplier yields) {
     this.yields = yields;
     this.thread = thread;
     this.loops = loops;

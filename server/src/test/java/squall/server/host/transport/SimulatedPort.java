@@ -89,7 +89,12 @@ final class SimulatedPort {
     call(from, method, new byte[0], answered, refused);
   }
 
-  void call(ClientConnection from, ApiMethod method, byte[] request, Runnable answered, IntConsumer refused) {
+  void call(
+      ClientConnection from,
+      ApiMethod method,
+      byte[] request,
+      Runnable answered,
+      IntConsumer refused) {
     IncomingCall call = IncomingCall.of(method, from, new Outcome(answered, refused));
     if (call.open(USER)) {
       call.receive(request);
