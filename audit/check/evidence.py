@@ -130,6 +130,7 @@ def _of_hung_tests(history: History) -> dict[str, float]:
         "of those, failed by a user": len(failed),
         "and then cancelled": sum("result" not in view for view in failed),
         "or recorded by another machine": sum("ranOn" in view.get("result", {}) for view in failed),
+        "growths of memory": sum(hung_tests.outgrown(test["view"]) for test in tests),
         "silences": sum(one.get("outcome") == "OUTCOME_TIMEOUT" for one in attempts),
     }
 

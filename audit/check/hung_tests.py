@@ -1,4 +1,4 @@
-"""Checks on tests that fall silent, and on those that a user fails."""
+"""Checks on tests that fall silent or outgrow their memory, and on those that a user fails."""
 
 import json
 from collections.abc import Iterator
@@ -8,6 +8,9 @@ from audit.check.history import History, epoch_of
 from audit.record import Json
 
 _USE_A_RETRY = ("OUTCOME_FAILED", "OUTCOME_TIMEOUT")
+
+# From the memory that a test which "grows" starts with, to what it needs.
+_DOUBLINGS = 2
 
 
 def tests(history: History) -> list[Json]:
@@ -61,6 +64,26 @@ def silence(history: History) -> Iterator[str]:
             continue
         elif state_of(view) != "failed" or timeouts != test["retries"] + 1:
             yield f"it should have timed out in each of its tries: {json.dumps(test)}"
+
+
+def growth(history: History) -> Iterator[str]:
+    """A test that fits under its ceiling passes cleanly, and never loses what it has grown to."""
+    for test in tests(history):
+        view = test["view"]
+        if (
+            test["sort"] != "grows"
+            or test["failed_at"] is not None
+            or state_of(view) == "cancelled"
+        ):
+            continue
+        if state_of(view) != "succeeded" or view.get("flaky"):
+            yield f"its growth counted as a failure: {json.dumps(test)}"
+        elif outgrown(view) > _DOUBLINGS:
+            yield f"it was killed at one size twice: {json.dumps(test)}"
+
+
+def outgrown(view: Json) -> int:
+    return sum(one.get("cause") == "CAUSE_OUTGREW_MEMORY" for one in view.get("attempts", []))
 
 
 def owed_by_hung_tests(history: History) -> Iterator[str]:

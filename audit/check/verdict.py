@@ -92,6 +92,7 @@ CHECKS: dict[str, Callable[[History], Iterator[str]]] = {
     "cleared-cases": owed_cases.cleared,
     "failed-by-hand": hung_tests.failed_by_hand,
     "silence": hung_tests.silence,
+    "growth": hung_tests.growth,
     "owed-by-hung-tests": hung_tests.owed_by_hung_tests,
     "outputs": files.outputs,
     "inputs": files.inputs,

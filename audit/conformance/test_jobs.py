@@ -67,6 +67,20 @@ class JobsTest(CommandCase):
         pwd = self.submit("--cwd", str(self.scratch), "--", "pwd")
         self.assertEqual([f"{self.scratch}\n"], self.outputs(pwd))
 
+    def test_memory_grows_up_to_its_ceiling_and_uses_no_retry(self) -> None:
+        sizes = self.file("sizes.csv", b"needs,first\n1,30M\n90,30M\n400,50M\n")
+        hog = "head -c {needs}M /dev/zero | tail | (sleep 3; cksum)"
+        growing = ("--memory-up-to", "200M", "--each", sizes)
+        for bad in ((), ("--memory", "200M"), ("--memory", "30M", "--at-most-once")):
+            self.squall("submit", *growing, *bad, "--", "true", code=2)
+        for memory in ("30M", "{first}"):
+            small, large, huge = self.results(self.script(hog, *growing, "--memory", memory), 1)
+            self.assertEqual((1, 3), (small["epoch"], large["epoch"]))
+            self.assertEqual(("succeeded", False), (state_of(large), large.get("flaky", False)))
+            self.assertIn("again with more memory", large["attempts"][0]["detail"])
+            self.assertEqual("OUTCOME_OUT_OF_MEMORY", huge["result"]["outcome"])
+            self.assertIn("over its limit of 200 MiB", huge["result"]["output"])
+
     def test_result_data_keeps_its_numbers(self) -> None:
         (job,) = self.results(self.script('echo \'{"seed": 9007199254740993}\' > "$SQUALL_RESULT"'))
         self.assertEqual(9007199254740993, int(job["result"]["data"]["seed"]))

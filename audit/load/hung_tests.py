@@ -1,4 +1,4 @@
-"""Tests that hang, and a user who fails them while their machines come and go."""
+"""Tests that hang or grow, and a user who fails them while their machines come and go."""
 
 import signal
 
@@ -15,7 +15,7 @@ _COPIES = 4
 _SILENCE_S = 6
 
 # One that "owes" fails a case and hangs. A later run leaves that case out, and exits with 0.
-_SORTS = ("hangs", "prints", "saves", "fails", "owes")
+_SORTS = ("hangs", "prints", "saves", "fails", "owes", "grows")
 _TEST = """
 ledger=$LEDGER-$SQUALL_INDEX
 log() { echo "$SQUALL_JOB_ID $SQUALL_EPOCH $*" >> "$ledger"; }
@@ -26,6 +26,7 @@ case $SORT in
   prints) for _ in $(seq 14); do echo '# working'; sleep 1 || exit; done;;
   saves) for _ in $(seq 14); do save; sleep 1 || exit; done;;
   fails) sleep 3; exit 1;;
+  grows) head -c 90M /dev/zero | tail | (sleep 2; cksum) > /dev/null;;
   owes) grep -q ' shown$' "$ledger" || { echo 'not ok first'; log shown; sleep 600; };;
 esac
 printf 'ok second\\n1..1\\n'
@@ -47,6 +48,7 @@ class Reaper(Outsider):
         job: Json = {"command": ["sh", "-c", _TEST], "require": {"ward": self.name}, "env": env}
         job |= {"reports": ["tap:-"], "retries": retries, "silenceMs": 1000 * _SILENCE_S}
         job |= {"onTimeoutScript": "sleep 1; exit 0"} | self._queue
+        job |= {"memoryMib": 32, "memoryUpToMib": 256}
         product = [
             {"name": "copy", "values": [*map(str, range(_COPIES))]},
             {"name": "sort", "values": _SORTS},

@@ -4,6 +4,7 @@ from audit.record import Json
 from audit.tests.story import Story
 
 _REASON: Json = {"abort": {"by": "ann"}, "output": "squall: failed by ann: hung"}
+_OUTGROWN: Json = {"epoch": 1, "outcome": "OUTCOME_RELEASED", "cause": "CAUSE_OUTGREW_MEMORY"}
 
 
 def test(
@@ -53,6 +54,13 @@ PLANTED = {
         "a save breaks no silence": test("saves", "succeeded", "timeout", "succeeded"),
         "a timeout gets no retry": test("hangs", "failed", "timeout"),
         "it uses none": test("hangs", "failed", "timeout", "timeout", "timeout"),
+    },
+    "growth": {
+        "it fails under its ceiling": test("grows", "failed", "out_of_memory", "out_of_memory"),
+        "it is flaky": test("grows", "succeeded", "released", "succeeded", more={"flaky": True}),
+        "it starts small again": test(
+            "grows", "succeeded", "succeeded", more={"attempts": [_OUTGROWN] * 3}
+        ),
     },
     "owed-by-hung-tests": {
         "a retry forgets the case": test("owes", "succeeded", "timeout", "succeeded"),

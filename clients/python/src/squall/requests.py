@@ -29,6 +29,7 @@ class JobSpec:
         priority: Higher starts first.
         slots: Cores on one machine.
         memory_mib: Memory set aside for the job, and the most that it may use.
+        memory_up_to_mib: If it is killed for that, it runs again with twice as much, up to this.
         require: Labels that the worker must have.
         use: Counted things that it takes on its machine, such as {"gpu": 1}.
         pool: It takes one of this pool's things, such as a licence, while it runs.
@@ -89,6 +90,7 @@ class JobSpec:
     timeout_column: str = ""
     silence_s: float = 0
     on_timeout_script: str = ""
+    memory_up_to_mib: int = 0
     retries: int = 0
     retry_on: Sequence[int] = ()
     skip_on: Sequence[int] = ()
@@ -136,6 +138,7 @@ class JobSpec:
             priority=self.priority,
             slots=self.slots,
             memoryMib=self.memory_mib,
+            memoryUpToMib=self.memory_up_to_mib,
             require=dict(self.require or {}),
             use=dict(self.use or {}),
             pool=self.pool,

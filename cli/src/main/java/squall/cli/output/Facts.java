@@ -31,6 +31,10 @@ public final class Facts {
         .add("Queue", JobText.queue(spec) + ", priority " + spec.getPriority())
         .addIf(spec.getSlots() > 1, "Slots", Text.count(spec.getSlots()))
         .addIf(spec.getMemoryMib() > 0, "Memory", Text.bytes((long) spec.getMemoryMib() << 20))
+        .addIf(
+            spec.getMemoryUpToMib() > 0,
+            "Memory up to",
+            Text.bytes((long) spec.getMemoryUpToMib() << 20))
         .add("Requires", JobText.pairs(spec.getRequireMap()))
         .add("Uses", CountedThings.describe(spec.getUseMap()))
         .add("Pool", spec.getPool())

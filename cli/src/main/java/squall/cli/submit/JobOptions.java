@@ -18,7 +18,9 @@ import squall.api.CountedThings;
 import squall.api.Durations;
 import squall.api.JobSpec;
 import squall.api.Limits;
+import squall.api.MemoryGrowth;
 import squall.api.RowSetting;
+import squall.api.Sizes;
 import squall.api.SweepOptions;
 import squall.cli.CliException;
 import squall.cli.Converters;
@@ -92,6 +94,15 @@ final class JobOptions {
       description =
           "Memory set aside for each job, such as 2G, or {column}. A job that uses more is killed.")
   private @Nullable String memory;
+
+  @Option(
+      names = "--memory-up-to",
+      paramLabel = "SIZE",
+      order = 111,
+      description =
+          "A job that is killed for its memory runs again with twice as much, up to this. It uses"
+              + " no retry.")
+  private @Nullable String memoryUpTo;
 
   @Option(
       names = "--require",
@@ -311,6 +322,7 @@ final class JobOptions {
     outputs.addTo(spec);
     addTimeout(spec);
     addSilence(spec);
+    addMemoryGrowth(spec);
     addCountedThings(spec);
     addSaveTime(spec);
     addSlice(spec.setPreempt(preempt));
@@ -394,6 +406,18 @@ final class JobOptions {
       spec.setTimeoutColumn(column(timeout));
     } else {
       spec.setTimeoutMs(Durations.parse(timeout).toMillis());
+    }
+  }
+
+  private void addMemoryGrowth(JobSpec.Builder spec) {
+    if (memoryUpTo != null) {
+      spec.setMemoryUpToMib(Sizes.mebibytes(memoryUpTo));
+      boolean byRow = !column(memory).isEmpty();
+      if (byRow ? spec.getMemoryUpToMib() == 0 : !MemoryGrowth.isPossible(spec.build())) {
+        throw CliException.usage(
+            "--memory-up-to needs a smaller --memory to start from, as in --memory 2G"
+                + " --memory-up-to 16G.");
+      }
     }
   }
 

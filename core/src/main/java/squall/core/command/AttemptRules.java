@@ -31,6 +31,7 @@ final class AttemptRules {
       }
       case Ending.Requeued it when it.elsewhere() ->
           new Transition.Elsewhere(StrikeRule.count(ending, job));
+      case Ending.Outgrew _ -> new Transition.Grow(StrikeRule.count(ending, job));
       case Ending.Troubled _ -> new Transition.Move(StrikeRule.count(ending, job), 0);
       case Ending.NoRoom _ -> {
         long before =

@@ -31,6 +31,9 @@ sealed interface Ending {
   /** Its machine was slow. */
   record Moved(Verdict report) implements HandBack {}
 
+  /** It was killed for its memory, and may have more. */
+  record Outgrew(Verdict report) implements HandBack {}
+
   /** Its slice was over. */
   record Sliced(Verdict report) implements HandBack {}
 

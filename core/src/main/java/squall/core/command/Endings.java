@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import squall.api.Attempt;
 import squall.api.CaseReport;
 import squall.api.EndOrder;
+import squall.api.MemoryGrowth;
 import squall.api.Outcome;
 import squall.core.proto.Verdict;
 import squall.core.query.JobViews;
@@ -78,6 +79,10 @@ public final class Endings {
         transitions.avoidWorkerFirmly(job);
         transitions.requeue(job, counted(job, ending, count), 0);
       }
+      case Transition.Grow(Transition.Count count) -> {
+        job.growTo(MemoryGrowth.nextMib(transitions.shape(job).getMemoryMib(), job.batch.spec()));
+        transitions.requeue(job, counted(job, ending, count), 0);
+      }
       case Transition.NextSlice(Transition.Count count) ->
           transitions.endSlice(job, counted(job, ending, count));
     }
@@ -102,6 +107,9 @@ public final class Endings {
         atMostOnce.onRelease(job, back.report(), result);
         yield back instanceof Ending.NoRoom ? back : new Ending.Released(back.report());
       }
+      // Its next holder only records a result, and a larger machine might never come.
+      case Ending.Outgrew(Verdict report) when job.hasProvisionalResult() ->
+          new Ending.Released(report);
       case Ending.Released _, Ending.Sliced _, Ending.Moved _ -> asOrdered(job, told);
       case Ending.HandBack _, Ending.Aborted _, Ending.Expired _, Ending.TakenBack _ -> told;
     };
@@ -134,6 +142,7 @@ public final class Endings {
           Ending.Released _,
           Ending.Requeued _,
           Ending.Moved _,
+          Ending.Outgrew _,
           Ending.Sliced _,
           Ending.SetupFailed _,
           Ending.NoRoom _,

@@ -42,6 +42,7 @@ public final class Finishes {
       case RELEASED -> new Ending.Released(finish.getReleased());
       case UNDELIVERED -> new Ending.Released(finish.getUndelivered());
       case MOVED -> new Ending.Moved(finish.getMoved());
+      case OUTGREW -> new Ending.Outgrew(finish.getOutgrew());
       case SLICED -> new Ending.Sliced(finish.getSliced());
       case SETUP_FAILED -> new Ending.SetupFailed(finish.getSetupFailed());
       case NO_ROOM -> new Ending.NoRoom(finish.getNoRoom());

@@ -75,6 +75,7 @@ final class StrikeRule {
           Ending.Released _,
           Ending.Requeued _,
           Ending.Moved _,
+          Ending.Outgrew _,
           Ending.Sliced _,
           Ending.SetupFailed _,
           Ending.NoRoom _,

@@ -24,6 +24,9 @@ sealed interface Transition {
   /** As a requeue, but its machine gets it only if no other could run it. */
   record Elsewhere(Count count) implements Transition {}
 
+  /** As a requeue, but with more memory. */
+  record Grow(Count count) implements Transition {}
+
   /** As a requeue, but it goes behind the jobs of its sweep that have run less. */
   record NextSlice(Count count) implements Transition {}
 

@@ -106,7 +106,7 @@ public final class EarlierEntries {
       case PROVISIONAL -> old.setVerdict(finish.getProvisional()).setProvisional(true);
       case LAST_WORDS -> old.setVerdict(finish.getLastWords()).setCancelled(true);
       case FAILED_UNHEARD -> old.setVerdict(finish.getFailedUnheard()).setFailedUnheard(true);
-      case NO_ROOM, MOVED, OWED, OUTLIVED, KIND_NOT_SET ->
+      case NO_ROOM, MOVED, OUTGREW, OWED, OUTLIVED, KIND_NOT_SET ->
           throw new IllegalArgumentException("No earlier format has " + finish.getKindCase());
     };
   }

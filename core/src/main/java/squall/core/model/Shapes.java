@@ -23,7 +23,10 @@ public final class Shapes {
         .setFiles(StoreNeeds.any(spec))
         .setImage(!spec.getImage().isEmpty())
         .setReports(spec.getReportsCount() > 0)
-        .setWatched(spec.getSilenceMs() != 0 || !spec.getOnTimeoutScript().isEmpty())
+        .setWatched(
+            spec.getSilenceMs() != 0
+                || !spec.getOnTimeoutScript().isEmpty()
+                || spec.getMemoryUpToMib() != 0)
         .setSetupKey(setupKey(spec))
         .build();
   }

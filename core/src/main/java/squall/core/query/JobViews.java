@@ -443,7 +443,7 @@ public final class JobViews {
     if (batch.hasRowSettings()) {
       settings = withRowSettings(batch, settings, params).build();
     }
-    if (batch.hasUpdates()) {
+    if (batch.mayHaveChanges()) {
       settings = Changes.apply(batch.changes(index), settings.toBuilder()).build();
     }
     if (priority != settings.getPriority()) {

@@ -570,6 +570,9 @@ public final class JobTransitions {
       if (changes.hasRetries() && (job.isRunning() || job.review() != null)) {
         job.keepRetry(job.failures() < job.retries());
       }
+      if (changes.hasMemoryMib()) {
+        job.forgetGrowth();
+      }
       if (changes.hasTimeoutMs() && job.isRunning()) {
         job.noteNewTimeout();
       }

@@ -243,7 +243,7 @@ public final class SurveyedMachines implements Machines {
       case EARLIER_STORE -> "cannot reach the earlier store that has its inputs or checkpoint";
       case IMAGES -> "cannot run images";
       case REPORTS -> "cannot read reports of test cases without an upgrade";
-      case WATCH -> "cannot heed --silence or --on-timeout without an upgrade";
+      case WATCH -> "cannot heed --silence, --on-timeout or --memory-up-to without an upgrade";
       case PLACEMENT -> "may not give it a second run";
       case SETUP ->
           session.status().getFailedSetupsList().stream()

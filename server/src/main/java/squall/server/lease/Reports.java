@@ -266,6 +266,8 @@ final class Reports {
       return finish.setSetupFailed(report);
     } else if (request.getCause() == Cause.CAUSE_NO_ROOM) {
       return finish.setNoRoom(report);
+    } else if (request.getCause() == Cause.CAUSE_OUTGREW_MEMORY) {
+      return finish.setOutgrew(report);
     } else if (request.getCause() == Cause.CAUSE_STOPPED_WORKER) {
       return finish.setStoppedWorker(report);
     } else if (request.getSliced()) {

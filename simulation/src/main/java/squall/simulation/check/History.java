@@ -32,7 +32,7 @@ public final class History {
 
   private static final List<Check> PROMISES = List.of(Check.values());
   public static final List<Outcome> RETRIED =
-      List.of(Outcome.OUTCOME_FAILED, Outcome.OUTCOME_TIMEOUT);
+      List.of(Outcome.OUTCOME_FAILED, Outcome.OUTCOME_TIMEOUT, Outcome.OUTCOME_OUT_OF_MEMORY);
 
   private final World world;
   private final Trace trace;

@@ -274,6 +274,9 @@ public final class Campaign {
         spec.putEnv(Script.HANGS, "");
       }
     }
+    if (jobs < SPREAD && !spec.getAtMostOnce() && stage.oneIn(8)) {
+      spec.setMemoryMib(100).setMemoryUpToMib(700).putEnv(Script.NEEDS, "" + stage.between(1, 700));
+    }
     return spec.setPreempt(stage.oneIn(3)).build();
   }
 }

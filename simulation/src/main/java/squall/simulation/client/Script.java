@@ -18,6 +18,10 @@ import squall.simulation.check.Truth;
 public record Script(int runMs, int saveEveryMs, int failPercent, int checkpointBytes) {
   static final int SMALL_CHECKPOINT_BYTES = 120;
   public static final String HANGS = "HANGS";
+
+  /** A variable with the memory that it needs, in MiB. With less it is killed at its first stop. */
+  public static final String NEEDS = "NEEDS";
+
   private static final String PROGRAM = "script";
 
   public Script(int runMs, int saveEveryMs, int failPercent) {
@@ -65,6 +69,11 @@ public record Script(int runMs, int saveEveryMs, int failPercent, int checkpoint
   /** Whether it falls silent for good, where it would have ended. */
   public static boolean hangs(JobSpec job) {
     return job.containsEnv(HANGS);
+  }
+
+  static boolean lacksMemory(JobSpec attempt) {
+    int limitMib = attempt.getMemoryMib();
+    return limitMib != 0 && limitMib < Integer.parseInt(attempt.getEnvOrDefault(NEEDS, "0"));
   }
 
   /** False for a lease that only lets its holder fail its job. */

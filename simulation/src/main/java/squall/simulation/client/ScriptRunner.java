@@ -9,9 +9,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import squall.api.Ability;
+import squall.api.Cause;
 import squall.api.Checkpoint;
 import squall.api.CountedThings;
 import squall.api.Lease;
+import squall.api.MemoryGrowth;
 import squall.api.Outcome;
 import squall.rig.check.Evidence;
 import squall.simulation.check.AbortRules;
@@ -162,7 +164,9 @@ public final class ScriptRunner implements Runner {
       scheduler.schedule(
           quietMs,
           () -> {
-            if (progress.isDone() && Script.hangs(progress.lease.getSpec())) {
+            if (Script.lacksMemory(progress.lease.getSpec())) {
+              outgrow();
+            } else if (progress.isDone() && Script.hangs(progress.lease.getSpec())) {
               quietMs = Long.MAX_VALUE;
             } else if (progress.isDone()) {
               exit(AttemptResult.exited(progress.exitCode(), progress.output()));
@@ -171,6 +175,17 @@ public final class ScriptRunner implements Runner {
               work();
             }
           });
+    }
+
+    private void outgrow() {
+      if (MemoryGrowth.isPossible(progress.lease.getSpec())) {
+        trace.count("jobs that outgrew their memory", ended ? 0 : 1);
+        end(
+            AttemptResult.of(Outcome.OUTCOME_RELEASED, KILLED, "")
+                .withCause(Cause.CAUSE_OUTGREW_MEMORY));
+      } else {
+        exit(AttemptResult.of(Outcome.OUTCOME_OUT_OF_MEMORY, KILLED, ""));
+      }
     }
 
     void sampleCpuAfter(long sampledMs) {

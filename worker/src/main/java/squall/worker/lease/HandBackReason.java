@@ -18,6 +18,8 @@ public sealed interface HandBackReason {
 
   record MachineSlow() implements HandBackReason {}
 
+  record Outgrew() implements HandBackReason {}
+
   record TermToAll() implements HandBackReason {}
 
   /** It exited just as its machine was being shut down. */
@@ -40,6 +42,7 @@ public sealed interface HandBackReason {
           case MadeWay(String other) -> "it made way for " + other;
           case Requeued(String by) -> by + " requeued it";
           case MachineSlow _ -> "its machine was slow";
+          case Outgrew _ -> "it is to run again with more memory";
           case SliceOver _ -> "its slice was over";
           case TermToAll _ -> Signals.TERM_TO_ALL;
           case VoidExit(int code) ->

@@ -37,8 +37,14 @@ public final class LastReports {
   }
 
   void release(HeldLease lease, AttemptResult usage) {
-    boolean noRoom = usage.cause() == Cause.CAUSE_NO_ROOM;
-    release(lease, usage, noRoom ? new HandBackReason.NoRoomForInputs() : lease.reason());
+    release(
+        lease,
+        usage,
+        switch (usage.cause()) {
+          case CAUSE_NO_ROOM -> new HandBackReason.NoRoomForInputs();
+          case CAUSE_OUTGREW_MEMORY -> new HandBackReason.Outgrew();
+          default -> lease.reason();
+        });
   }
 
   /** The attempt keeps the end of its output, and below that why it was handed back. */

@@ -28,7 +28,8 @@ public record Decision(Outcome outcome, int exitCode, Cause cause, @Nullable Tro
    * @param isPass its exit code is 0, or means that it skipped its work
    * @param resultLost it wrote result data that cannot be stored, lacks outputs, or its reports
    *     fail it
-   * @param unsaved why it gave no last save, if it was disturbed and should have
+   * @param unsaved why it gave no last save, if it was disturbed and should have, or outgrew its
+   *     memory
    * @param loss files that it depends on were removed
    * @param shortage the machine was measured to lack something while it ran
    */
@@ -44,6 +45,9 @@ public record Decision(Outcome outcome, int exitCode, Cause cause, @Nullable Tro
       @Nullable Trouble shortage) {}
 
   static Decision of(Facts facts) {
+    if (facts.unsaved() == Cause.CAUSE_OUTGREW_MEMORY && facts.loss() == null) {
+      return new Decision(Outcome.OUTCOME_RELEASED, facts.exitCode(), facts.unsaved(), null);
+    }
     if (!facts.byItself()) {
       // Lost files count even so, or a job that is always stopped would never get its own setup.
       return facts.loss() != null

@@ -8,7 +8,9 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import squall.api.Cause;
 import squall.api.Files;
+import squall.api.MemoryGrowth;
 import squall.api.Outcome;
 import squall.api.Stored;
 import squall.worker.AttemptResult;
@@ -78,6 +80,9 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
   private ProcessTree.Result end = UNSTARTED;
   private List<String> leftovers = List.of();
   private boolean finallyLostResult;
+
+  /** It was killed for its memory, and is to run again with more. */
+  private boolean outgrew;
 
   /** Nobody has told it to stop. */
   private boolean wanted = true;
@@ -317,11 +322,23 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
     saves.seal();
     // The worker must hear of a TERM to all first, though the sentinel may still wait for a core.
     context.supervisor().sentinel.deaths();
-    if (soFar.outcome() == Outcome.OUTCOME_ABORTED || !saves.mayHaveCaused(soFar, isPass())) {
+    if (soFar.outcome() == Outcome.OUTCOME_OUT_OF_MEMORY
+        && mayGetMoreMemory()
+        && !decided
+        && interruption == Outcome.OUTCOME_UNSPECIFIED) {
+      outgrew = true;
+      interruption = Outcome.OUTCOME_RELEASED;
+    } else if (soFar.outcome() == Outcome.OUTCOME_ABORTED
+        || !saves.mayHaveCaused(soFar, isPass())) {
       onOwnEnd();
     } else if (!decided && interruption == Outcome.OUTCOME_UNSPECIFIED) {
       interruption = Outcome.OUTCOME_RELEASED;
     }
+  }
+
+  @Override
+  public boolean mayGetMoreMemory() {
+    return MemoryGrowth.isPossible(site.spec);
   }
 
   private void onOwnEnd() {
@@ -412,7 +429,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
             isPass(),
             saves.breach(),
             incomplete,
-            saves.whyUnsaved(),
+            outgrew ? Cause.CAUSE_OUTGREW_MEMORY : saves.whyUnsaved(),
             loss,
             shortage));
   }

@@ -88,6 +88,7 @@ public final class Batch {
       int cap,
       boolean estimates,
       long sliceMs,
+      boolean grows,
       boolean rerun,
       boolean rowSettings,
       boolean rowImages,
@@ -195,6 +196,7 @@ public final class Batch {
                 cap,
                 estimates,
                 spec.getSliceMs(),
+                spec.getMemoryUpToMib() != 0,
                 header.getSweep().getRerunOf() != 0,
                 RowSetting.anyIn(header.getSweep().getOptions()),
                 header.hasSweep() && !Shapes.imageTemplate(spec).isEmpty(),
@@ -431,9 +433,18 @@ public final class Batch {
     return updates != null;
   }
 
-  /** What updates have changed in one job's settings. */
+  /** Whether any job may have {@link #changes}. */
+  public boolean mayHaveChanges() {
+    return updates != null || traits.grows;
+  }
+
+  /** What updates, and the growth of its memory since then, have changed in one job's settings. */
   public JobChanges changes(int index) {
-    return updates == null ? Changes.NONE : updates.of(index);
+    JobChanges updated = updates == null ? Changes.NONE : updates.of(index);
+    Started job = traits.grows ? started(index) : null;
+    return job == null || job.grownMib() == 0
+        ? updated
+        : updated.toBuilder().setMemoryMib(job.grownMib()).build();
   }
 
   /** The same, of the updates that were for all its jobs. */

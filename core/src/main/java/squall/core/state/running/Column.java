@@ -48,6 +48,7 @@ public record Column(int word, int shift, int bits) {
   static final Column END_ORDER = new Column(13, 0, 1);
   public static final Column AVOIDS_FIRMLY = new Column(13, 1, 1);
   static final Column TOUCHED = new Column(13, 2, 1);
+  static final Column GROWN = new Column(13, 3, 1);
   static final Column KEEPS_RETRY = new Column(13, 10, 1);
   static final Column ONLY_TIMEOUT_NEWS = new Column(13, 11, 1);
   static final Column SLOT_PRICE = new Column(13, 24, 40);

@@ -352,9 +352,9 @@ public final class Started {
 
   public Bucket.Kind bucketKind() {
     int slots = batch.hasRowSettings() ? slots() : 0;
-    Bucket.Kind kind =
-        new Bucket.Kind(priority(), held(), isSuspect(), slots, (int) get(Column.MEMORY_MIB));
-    return (batch.hasUpdates() ? kind.updated(batch.changes(index)) : kind)
+    int memoryMib = batch.hasRowSettings() ? (int) get(Column.MEMORY_MIB) : 0;
+    Bucket.Kind kind = new Bucket.Kind(priority(), held(), isSuspect(), slots, memoryMib);
+    return (batch.mayHaveChanges() ? kind.updated(batch.changes(index)) : kind)
         .withPlacement(placement())
         .withAvoids(avoidance())
         .withStoredCheckpoint(checkpointByReference());
@@ -427,7 +427,25 @@ public final class Started {
 
   public void setSize(int slots, int memoryMib) {
     set(Column.SLOTS, slots);
+    if (get(Column.GROWN) == 0) {
+      set(Column.MEMORY_MIB, memoryMib);
+    }
+  }
+
+  /** The memory that it was given after outgrowing what it had, or 0. */
+  public int grownMib() {
+    return get(Column.GROWN) == 0 ? 0 : (int) get(Column.MEMORY_MIB);
+  }
+
+  /** It must be in no bucket. */
+  public void growTo(int memoryMib) {
+    set(Column.GROWN, true);
     set(Column.MEMORY_MIB, memoryMib);
+  }
+
+  /** An update has set its memory. */
+  public void forgetGrowth() {
+    set(Column.GROWN, false);
   }
 
   public int slots() {

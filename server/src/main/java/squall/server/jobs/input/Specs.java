@@ -154,6 +154,7 @@ public final class Specs {
   private static void checkNumbers(JobSpec job) {
     Checks.inRange("slots", job.getSlots(), Limits.SLOTS);
     Checks.inRange("memory_mib", job.getMemoryMib(), Integer.MAX_VALUE);
+    Checks.inRange("memory_up_to_mib", job.getMemoryUpToMib(), Integer.MAX_VALUE);
     Checks.inRange("timeout_ms", job.getTimeoutMs(), Durations.LONGEST.toMillis());
     Checks.inRange("silence_ms", job.getSilenceMs(), Durations.LONGEST.toMillis());
     Checks.inRange("save_time_ms", job.getSaveTimeMs(), Limits.SAVE_TIME_MS);
@@ -167,10 +168,13 @@ public final class Specs {
           "`slice_ms` needs `checkpoint_signal`, the signal that asks the job to save.");
     }
     if (job.getAtMostOnce()
-        && (job.getRetries() != 0 || job.getRetryOnCount() > 0 || job.getSliceMs() != 0)) {
+        && (job.getRetries() != 0
+            || job.getRetryOnCount() > 0
+            || job.getSliceMs() != 0
+            || job.getMemoryUpToMib() != 0)) {
       throw INVALID.because(
-          "A job with `at_most_once` never starts again, so it cannot have `retries`, `retry_on` or"
-              + " `slice_ms`.");
+          "A job with `at_most_once` never starts again, so it cannot have `retries`, `retry_on`,"
+              + " `slice_ms` or `memory_up_to_mib`.");
     }
     Checks.inRange("retries", job.getRetries(), MAX_RETRIES);
     Checks.inRange("retry_on_limit", job.getRetryOnLimit(), MAX_RETRIES);

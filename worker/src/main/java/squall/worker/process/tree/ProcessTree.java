@@ -95,6 +95,11 @@ public final class ProcessTree {
       stop.run();
     }
 
+    /** Whether it would run again with more, if it were killed for its memory. */
+    default boolean mayGetMoreMemory() {
+      return false;
+    }
+
     /** These programs have outlived the command, and are being stopped. */
     default void onLeftovers(List<String> names) {}
 
@@ -343,8 +348,8 @@ public final class ProcessTree {
     stopping = true;
     kill();
     epitaph =
-        "killed for using %d MiB of memory, over its limit of %d MiB. Raise --memory."
-            .formatted(usedMib, limitMib);
+        "killed for using %d MiB of memory, over its limit of %d MiB.%s"
+            .formatted(usedMib, limitMib, listener.mayGetMoreMemory() ? "" : " Raise --memory.");
   }
 
   /** Takes in all that it has printed so far. */
