@@ -38,7 +38,8 @@ final class SlowMachinesTest {
 
     assertThat(lab.msUntil(() -> sound.running() == 4)).isLessThan(15_000);
     assertThat(slowMachines()).containsExactly(starved.name());
-    assertThat(sound.started()).allMatch(it -> it.getCheckpoint().getSequence() > 0);
+    // Its first save shows that it can, and it goes at its second.
+    assertThat(sound.started()).allMatch(it -> it.getCheckpoint().getSequence() == 2);
     lab.finish();
 
     assertThat(jobs(sweep)).allSatisfy(SlowMachinesTest::passedAfterOneMove);
