@@ -79,6 +79,9 @@ choose_flags() {
       flags+=(-XX:ErgoHeapSizeLimit=6g)
       # Each message changes a few old objects far apart, and the collector scans a card for each.
       flags+=(-XX:GCCardSizeInBytes=128)
+      # What outlives one collection mostly outlives many, and each would copy it again.
+      # See journal/young-jobs-as-bytes.md.
+      flags+=(-XX:MaxTenuringThreshold=1)
       use_cache "$1/server.aot"
       # With training's profiles, code skips its slow, profiling form. The usual factors would leave
       # what training found lukewarm unoptimised for minutes. See journal/cold-start.md.
