@@ -32,9 +32,6 @@ public final class StartedImage {
   private static final int CHUNKS_IN_SLICE = 4;
   private static final int TURNS = 8;
 
-  /** Each save may add two, and a chunk that has two for every turn is written whole. */
-  private static final int MOST_PARTS = 2 * TURNS + 1;
-
   /** Its deadline, and its share of the chunks whose turn it is. */
   private static final int LEAST_BYTES_FOR_A_JOB = 16;
 
@@ -145,10 +142,8 @@ public final class StartedImage {
     if (jobs > 0) {
       store.put(TableKeys.startedPart(chunk, parts++), encode(pages, whole));
     }
-    // Unused parts are soon written over. The store would take their deletes for room to be won,
-    // and rewrite all its files every minute or two. See journal/idle-compactions.md.
-    for (int part = 0; jobs == 0 && before > 0 && part < MOST_PARTS; part++) {
-      store.delete(TableKeys.startedPart(chunk, part));
+    for (int unused = parts; unused < before; unused++) {
+      store.delete(TableKeys.startedPart(chunk, unused));
     }
     return parts;
   }

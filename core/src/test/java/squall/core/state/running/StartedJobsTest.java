@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
-import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import squall.api.Attempt;
@@ -21,7 +20,6 @@ import squall.core.proto.Phase;
 import squall.core.proto.StoredStarted;
 import squall.core.replay.OldStartedImage;
 import squall.core.state.ApplyContext;
-import squall.core.state.TableKeys;
 import squall.core.state.batch.Batch;
 import squall.core.state.batch.SettingsCache;
 
@@ -54,7 +52,7 @@ final class StartedJobsTest {
         assertHoldsWhatIsExpected();
       }
       assertThat(image.partCounts()).allMatch(parts -> parts <= 8);
-      assertStoresOnlyAFewPartsOfChunksWithJobs();
+      assertThat(store.keys).hasSize(image.partCounts().stream().mapToInt(it -> it).sum());
     }
   }
 
@@ -72,20 +70,7 @@ final class StartedJobsTest {
         restart();
         assertHoldsWhatIsExpected();
       }
-      assertStoresOnlyAFewPartsOfChunksWithJobs();
-    }
-  }
-
-  @Test
-  void savesDeleteNoPartOfAChunkThatHasJobs() {
-    changeAtRandom(20_000, 100);
-    for (int round = 0; round < 20; round++) {
-      int parts = store.keys.size();
-      changeAtRandom(10, 100);
-
-      image.save(0);
-
-      assertThat(store.keys).hasSizeGreaterThanOrEqualTo(parts);
+      assertThat(store.keys).hasSize(image.partCounts().stream().mapToInt(it -> it).sum());
     }
   }
 
@@ -127,16 +112,6 @@ final class StartedJobsTest {
     Map<JobId, StoredStarted> listed = new HashMap<>();
     batches.forEach(batch -> batch.started().forEach(job -> note(listed, job)));
     assertThat(listed).isEqualTo(expected);
-  }
-
-  private void assertStoresOnlyAFewPartsOfChunksWithJobs() {
-    TreeMap<byte[], byte[]> others = new TreeMap<>(store.keys);
-    for (int chunk = 0; chunk < image.partCounts().size(); chunk++) {
-      if (image.partCounts().get(chunk) > 0) {
-        others.subMap(TableKeys.startedPart(chunk, 0), TableKeys.startedPart(chunk, 17)).clear();
-      }
-    }
-    assertThat(others).isEmpty();
   }
 
   private void restart() {
