@@ -74,3 +74,23 @@ class StarvedMachineTest(WorkerTest):
         )
         self.assertIn("--at-most-once", self.one.squall("requeue", job, check=False).stderr)
         self.assertEqual(1, len(self.one.job(job)["attempts"]))
+
+
+class RequeueTest(WorkerTest):
+    def test_a_job_saves_on_its_signal_and_goes_on_elsewhere(self) -> None:
+        self.worker("--name=first", "--slots=1")
+        script = f"""
+            [ -e "$SQUALL_CHECKPOINT" ] && exec cat "$SQUALL_CHECKPOINT"
+            trap 'echo saved > new; mv new "$SQUALL_CHECKPOINT"' USR1
+            touch {self.host.folder}/ready
+            while :; do sleep 0.1; done"""
+        job = self.script(script, "--checkpoint-signal=USR1")
+        self.await_file("ready")
+        self.worker("--name=second", "--slots=1")
+        until(lambda: "second" in self.one.squall("fleet").stdout, 60, "it connects")
+
+        self.assertIn("requeued 1 job", self.one.squall("requeue", job, "--elsewhere").stdout)
+
+        self.assertEqual("saved\n", self.output(job))
+        attempts = self.one.job(job)["attempts"]
+        self.assertEqual(["first", "second"], [one["worker"] for one in attempts])

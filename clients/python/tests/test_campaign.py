@@ -4,6 +4,7 @@ import itertools
 import os
 import sys
 import tempfile
+import time
 import unittest
 from collections.abc import Iterator
 from contextlib import ExitStack
@@ -85,6 +86,17 @@ class CampaignTest(unittest.TestCase):
         self.assertEqual(job.state, State.FAILED)
         self.assertEqual(job.result, squall.Result(3, "größe ✓\n", {"rpm": 7}, "failed", 1))
         self.assertEqual(self.client.logs(job.id), "größe ✓\n")
+
+    def test_a_straggler_is_listed_and_requeued(self) -> None:
+        job = JobSpec(["sh", "-c", 'test "{n}$SQUALL_EPOCH" != 11 || sleep 600'])
+        sweep = self.client.sweep(job, product={"n": [1, 2]})
+        deadline = time.monotonic() + 120
+        while not (found := self.client.stragglers(sweep)) and time.monotonic() < deadline:
+            time.sleep(0.5)
+        self.assertEqual([one["id"] for one in found], [f"{sweep}:1"])
+
+        self.assertEqual(self.client.requeue(sweep, elsewhere=True), 1)
+        self.assertEqual(self.client.wait(sweep, timeout_s=60).succeeded, 2)
 
     def test_a_job_gets_an_empty_folder(self) -> None:
         job = self.run_job(JobSpec(["test", "-d", "out/logs"]), File("out/logs", folder=True))
