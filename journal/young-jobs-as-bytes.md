@@ -29,11 +29,13 @@ Freed blocks are always poisoned, and not only in the simulation: that is one pa
 
 Builds ran side by side, as the servers of one cluster on 4 shared cores, under `release-day.toml` at x0.33 or x0.4. One run each. Other programs overloaded the host, so pauses are given in CPU time and bytes, and not by the clock.
 
-| Cores, in three minutes of one run | Replicas | The collector's threads |
+| Cores, in three separate minutes of one run | Replicas | The collector's threads |
 |---|---|---|
 | Neither | 0.280; 0.284; 0.286 | 0.060; 0.062; 0.072 |
 | Arenas and the ring of runs | 0.281; 0.282; 0.285 | 0.044; 0.040; 0.055 |
 | And the filter and the cache | 0.240; 0.238; 0.234 | 0.032; 0.047; 0.046 |
+
+The filter and the cache ran together, but their profiles tell them apart. Finding a submission's key fell from 2.0% of the server's CPU to 0.2, and finding a job's record or command from 4.6 to 1.1.
 
 On an idle machine at x1.5 of the short scenario, with all of these and the idle class, a young pause took 14 ms, and both gates on the p99 were met, in one run. On a slower one, look-ups took 0.13 core, where they had taken 0.26.
 
@@ -47,7 +49,7 @@ G1 takes all that an old object points to for live, until it next marks the heap
 The object was a list in `Answers`. It was replaced after each grant, waited seconds for the next, grew old, and was dropped with its leases still in it. Each lease is a slice of the whole message that it came in.
 It is now cleared. A young pause then copied 20.6 MB and not 33.4, and in 330 s the old generation grew by 54 regions and not 174.
 
-The pages of leases in a save were a fifth of what was promoted. We had first kept values over 8 KiB out of the arena, to spare a copy.
+Leaving the cache aside, the pages of leases in a save were about a fifth of what was promoted. We had first kept values over 8 KiB out of the arena, to spare a copy.
 
 What survives one collection now mostly survives all fifteen, so we tried again to promote it sooner:
 
@@ -83,4 +85,4 @@ These were not timed alone. The figures are their shares of a server's profile b
 - Only leaders read the cache, so two thirds of it serve only a failover. Giving it all to leaders would treble its reach. Its misses are about 0.1 core at x1.5.
 - Each result is described about three times, once for each group of followers.
 - Deleted keys stay in the filter until a restart. After some 400 million submissions it rules out few, and keys cost what they did before.
-- `rig bench` has no function over 3%. Applying results takes 11% and grants 8%, the compilers 17%, and RocksDB 4% to compress and checksum random commands.
+- `rig bench` was profiled, but not timed before and after. It has no function over 3%. Applying results takes 11% and grants 8%, the compilers 17%, and RocksDB 4% to compress and checksum random commands.
