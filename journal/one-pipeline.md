@@ -67,6 +67,20 @@ So the aims of half the cost and a median of 6 ms exclude each other. Load sets 
 
 Leaders later came to hold a wave's calls for up to 1 ms themselves. Beside that, the log's own wait saves 15% of the wake-ups and under 2% of the CPU, and costs 0.5 ms. We kept it.
 
+## In the main job
+
+The gain is far smaller there. Two servers of 2 cores, 70 to 78% busy, took `release-day.toml`'s mix at x0.35, while each switch was off for 5 s in turn. Figures are cores on both servers, for each turn.
+
+| Threads | All on | One off | |
+|---|---|---|---|
+| Workers' loops | 0.50; 0.53; 0.55; 0.44 | 0.55; 0.67; 0.65; 0.51 | They do not sleep |
+| Callers' loops | 0.58; 0.52; 0.60; 0.59 | 0.61; 0.62; 0.67 | They do not sleep |
+| Peers | 0.20; 0.16; 0.21; 0.21 | 0.17; 0.23; 0.24 | Clients do not go to leaders |
+
+The servers took 2.7 to 3.1 cores in all, and no switch changed the latency by more than the host did. At x1.5 on a slow host, past the knee, the callers' loops and
+the front together took 102% of a core after the change and 105% before it, though they answered 320,000 more reads. That build also had a cheaper store. Its median submission
+took 25 ms against 176, and **its cold start took 8 s longer** to fill the fleet. Those are single runs.
+
 ## Past capacity
 
 One run each, on three servers of one core, before and after. No healthy lease was lost, and every promise held.
