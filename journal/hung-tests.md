@@ -35,6 +35,14 @@ The outcome is `timeout`, and no new one. Every rule for timeouts then holds as 
 
 The second was chosen. The order stores a provisional result, as `--finally` does, so a next holder only records it. Any result that comes after the order becomes `Ending.Aborted`.
 
+## More memory
+
+A kill for memory below `--memory-up-to` is a hand-back, and the worker decides that, since its lease has both sizes. Had the servers turned a failure into a requeue instead, the worker would already have blamed its machine, told the finally script and left a provisional result. The new size is one more layer over the changes of `update` (`Batch.changes`), so lanes, leases and views needed no case of their own.
+
+## Measured
+
+The aim was a last result at most 6 minutes later. [The figures](../docs/campaign-speed.md#hung-jobs) meet that for one job in 10,000, and for about 20 at the very end. They miss it by far when all of the last 400 hang. The runs with one hung job in 10,000 ended 3 minutes before those with none, which is unexplained, so smaller differences mean nothing. The scenario as it is, with its harness and readers, overloaded three cores, and lost 14,001 leases.
+
 ## Left
 
 - No terminal for `exec`.
