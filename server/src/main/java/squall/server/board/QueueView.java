@@ -118,8 +118,8 @@ public final class QueueView {
     runningSlots += now.getRunningSlots() - before.getRunningSlots();
 
     if (before.getInUseCount() + now.getInUseCount() > 0) {
-      countHeld(now.getInUseMap(), 1);
-      countHeld(before.getInUseMap(), -1);
+      now.getInUseList().forEach(thing -> countHeld(thing.getName(), thing.getAmount()));
+      before.getInUseList().forEach(thing -> countHeld(thing.getName(), -thing.getAmount()));
     }
 
     if (before.hasPolicy() && now.getCalls() > before.getCalls()) {
@@ -141,21 +141,23 @@ public final class QueueView {
     }
   }
 
-  private void countHeld(Map<String, Long> things, int sign) {
-    things.forEach((thing, amount) -> ThingShares.add(held, thing, sign * amount));
+  private void countHeld(String thing, long amount) {
+    ThingShares.add(held, thing, amount);
     if (team != null) {
-      team.countHeld(things, sign);
+      team.countHeld(thing, amount);
     }
   }
 
   void joinTeam(@Nullable QueueView other) {
-    if (team != null) {
-      team.countHeld(held, -1);
+    for (var thing : held.entrySet()) {
+      if (team != null) {
+        team.countHeld(thing.getKey(), -thing.getValue());
+      }
+      if (other != null) {
+        other.countHeld(thing.getKey(), thing.getValue());
+      }
     }
     team = other;
-    if (team != null) {
-      team.countHeld(held, 1);
-    }
   }
 
   /** The order in which lanes take its permits: by priority, then by share, then by age. */

@@ -434,8 +434,9 @@ public final class Pull {
       return Lack.SETUP;
     }
     // It comes last, since a group's shape may leave out the labels of its jobs.
-    boolean plain = shape.getRequireCount() + shape.getUseCount() == 0;
-    return plain && machine.getDedicated() ? Lack.DEDICATED : null;
+    return machine.getDedicated() && shape.getRequireCount() + shape.getUseCount() == 0
+        ? Lack.DEDICATED
+        : null;
   }
 
   private static boolean hasResources(Hello machine, Map<String, Integer> use) {

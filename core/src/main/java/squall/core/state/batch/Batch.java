@@ -422,11 +422,7 @@ public final class Batch {
 
   /** What one of its jobs needs besides slots and memory. */
   public List<ScarceThings.Need> things(int index) {
-    JobChanges changes = changes(index);
-    return changes.getRequireCount() == 0
-        ? traits.things
-        : ScarceThings.of(
-            Changes.labels(changes, spec().getRequireMap()), spec().getUseMap(), spec().getPool());
+    return updates == null ? traits.things : updates.things(index, spec());
   }
 
   public boolean hasUpdates() {

@@ -207,6 +207,9 @@ public final class Bucket {
     }
 
     private String labelsText() {
+      if (needs.equals(Changes.NONE)) {
+        return "";
+      }
       StringBuilder text = new StringBuilder();
       new TreeMap<>(needs.getRequireMap())
           .forEach((name, value) -> text.append(name).append('\0').append(value).append('\0'));

@@ -139,7 +139,8 @@ public final class QueueState {
     if (inUse != null) {
       inUse.entrySet().stream()
           .limit(THINGS_IN_HINT)
-          .forEach(thing -> hint.putInUse(thing.getKey(), thing.getValue()));
+          .forEach(
+              thing -> hint.addInUseBuilder().setName(thing.getKey()).setAmount(thing.getValue()));
     }
     if (policy != null) {
       hint.setPolicy(policy);
