@@ -96,3 +96,28 @@ Our first run at x1 shared its cores with builds, and the host took up to 9 of 3
 new row showed why at once: threads stood in line for two to five times as long as they ran.
 
 We also ran three clusters of 2-core servers side by side at x0.7, to time three commits at once. All nine runs were saturated, as the VM's 32 cores slow each other when all are busy. So versions are timed one at a time.
+
+## Each change by itself
+
+These are trials at x1.5, one run each and in turn, of `release-day-short.toml` stopped 25 to 30 s after the server's death. Each group ran on another VM. The rig's own CPU tells how fast its host was:
+the second was a third slower than the first. So compare only within a group, and trust no gap under 10%.
+
+| Group | Commit | Adds | Submit p50; p99, ms | A server's CPU% with 3; 2 alive | Jobs refused; slots full, s |
+|---|---|---|---|---|---|
+| 1 | 18279c1f | Idle compactions, arenas, young jobs in memory, quick elections | 18; 122 | 301; 331 | 55,084; 25 |
+| 1 | f75293b7, before its rebase | To that, beats by load | 22; 152 | 290; 306 | 80,574; 26 |
+| 2 | 044c8691 | Nothing yet | 176; 5,767 | 349; 376 | 140,710; 33 |
+| 2 | 116cacb6 | All of 18279c1f, and the direct path | 25; 310 | 326; 356 | 126,944; 41 |
+| 2 | 066df6a1 | Beats by load, workers' loops that rest, cheaper saves | 62; 2,109 | 339; 383 | 103,748; 46 |
+| 2 | The same | Promotion at the second collection | 41; 408 | 337; 370 | 147,088; 45 |
+| 2 | The same | A log that syncs a wave at once, which was not kept | 37; 846 | 319; 382 | 152,785; 38 |
+| 3 | 116cacb6 | | 13; 73 | 233; 289 | 45,016; 24 |
+| 3 | 9b6cd087, before its rebase | All of 066df6a1, and lease holders first | 17; 138 | 257; 308 | 6,272; 24 |
+| 3 | The same | Workers' loops that never rest. The host took 1.8 cores | 27; 251 | 265; 326 | 79,644; 31 |
+| 3 | The same | A callers' beat of 10 ms throughout | 15; 93 | 223; 279 | 13,185; 25 |
+| 3 | The same | Promotion at the second collection | 11; 63 | 237; 261 | 11,786; 23 |
+
+The large gain lies between 044c8691 and 116cacb6. **No later change showed a gain in latency at x1.5, and 116cacb6 beat all five runs of later code with the same flags.** After group 2 we blamed the resting loops, and group 3 did not bear that out:
+with them workers' loops took 37% of a core, and without them 49. Earlier promotion cut the median pause in both groups, from 20 to 16 ms and from 15 to 9.
+
+The direct path cut a submission from 381 to 235 µs in `calls`, yet callers' loops cost no less in the main job, since they took over the front's work. The run of 116cacb6 in group 1 is left out: the host took 8 cores, and the median submission took 597 ms.
