@@ -82,6 +82,11 @@ We did not use the pace of checkpoints. Many jobs save by the clock, and the rig
 `requeue` could have gone straight to the worker, as `logs` does. Then it would be lost with a server or a broken stream. It is instead a record in the partition, and a bit that
 renewals already read. Every answer repeats it until the attempt ends, so it needs no acknowledgement and cannot reach a later holder. Automatic moves are not recorded: the next report brings the same advice.
 
+## Results
+
+[Campaign speed](../docs/campaign-speed.md#slow-machines) has the runs. Slow machines cost an ordered release 2 to 4%. There is no run of the same fleet with
+the moves switched off, since 0.5.0's rig has no slow machines. We first tried three servers at 30 times the speed, and the rig's timers ran 2.7 s late on three cores.
+
 ## Cost
 
 In a profile of a server with 25,000 slots, reports, tables and censuses had 46 of 1,064 samples of Java code. That is 0.8% of one core, or 1.2% of that server's CPU. It does not
