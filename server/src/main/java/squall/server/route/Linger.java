@@ -145,9 +145,12 @@ public final class Linger {
     return roundUp(ms, callsMs());
   }
 
-  /** Whether the callers' beat is so slow that a leader may wait a moment for all of one. */
+  /**
+   * Whether the callers' beat is so slow that a leader may wait a moment for all of one. Slow
+   * entries show that loops are busy: they then gather by themselves, and each wait costs far more.
+   */
   boolean callsComeInWaves() {
-    return callsMs() >= SLOWEST_MS / 2;
+    return callsMs() >= SLOWEST_MS / 2 && !entriesAreSlow;
   }
 
   private int callsMs() {

@@ -30,10 +30,12 @@ class LingerTest {
     beat.review(MANY_WORKERS, 10_000, 10_000);
     noteEntries(3, 20);
     noteEntries(300, 1);
+    assertThat(beat.callsComeInWaves()).isTrue();
     assertThat(callersBeatMs()).isEqualTo(5);
 
     noteEntries(30, 10);
     assertThat(callersBeatMs()).isEqualTo(10);
+    assertThat(beat.callsComeInWaves()).isFalse();
 
     noteEntries(3, 20);
     assertThat(callersBeatMs()).isEqualTo(5);
