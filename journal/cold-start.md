@@ -167,3 +167,27 @@ A restart beside a dead server has no such seconds. With the flag it first answe
 We infer that the load came while the quick compiler still had thousands of methods queued. The guess that this long queue only raised the thresholds was wrong, as the last row shows.
 So the cold start's refusals stand. Their cause is the 2 to 4 s of CPU that the quick compiler needs, which a cache of compiled code would remove.
 Servers with cores of their own and ten idle seconds can be started with `SQUALL_JAVA_OPTS='-XX:+UnlockExperimentalVMOptions -XX:+AOTCompileEagerly'`. The larger training stays, but was not measured by itself without the flag.
+
+## Who goes first
+
+At x1 on an idle host, three servers of 4 cores spent their first 5 s like this, in percent of a core: the optimising compiler 90, the quick one 40, callers 77,
+replicas 56, workers 32 and accepting 25. The workers' loops took 90 in the next 5 s, mostly for handshakes of machines that had nothing to run yet:
+only 71,000 jobs of 1.2 million were in after 7 s. Those jobs cost little, about 3% of the CPU. But each call of a thousand waited its turn like a single job.
+
+Commit e7b32313 had switches for these. Each row is one run, and counts the single jobs that were refused.
+
+| | Jobs refused | Longest wait | Fleet full | Reads refused |
+|---|---|---|---|---|
+| As it was | 10,569 | 16.2 s | 16.1 s | 98,675 |
+| **Workers' handshakes and grants yield while calls are late, and large calls pass** | **816** | **13.8 s** | **15.5 s** | 72,823 |
+| A window of at least 384, and large calls pass | 2,496 | 15.8 s | 16.0 s | 90,738 |
+| Compiling ahead | 0 | 13.7 s | 15.3 s | 8,523 |
+| One optimising thread, a heap of 2 GiB from the start, and earlier promotion | 51 | 16.1 s | 16.1 s | 73,859 |
+
+The second row was built. A worker with no lease says so in its TLS hello, and only such workers yield, to late submissions and to holders of leases. Eight large calls a loop may pass.
+Grants do not yield: under a lasting overload that would leave slots idle.
+
+Compiling ahead is best again, and stays off. Its stall on a starved server is unexplained, and it would cost every new server 25 s of CPU, on a laptop too.
+The wider window had failed the tests of lasting overload before. The last row's three options were not timed apart, and were not taken.
+
+The form that was built differs from that row, and has not been timed by itself.

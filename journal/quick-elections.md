@@ -33,7 +33,8 @@ In the simulation (`FailoverTest`), the longest call at a surviving server:
 The new leader was so early that the dead server still counted as prompt, which lasts 0.4 s. It was the preferred leader, so the group was
 offered back to it, and took no command for 0.6 s.
 
-FIGURES
+On real servers it was timed only at x1.5 of `release-day-short.toml`, where the two survivors have little to spare. `failoverMs` was 774 and 1,224 in one run each of two builds.
+Before, the longest submission there took 0.8 s and the longest read 1.4. **The aim of 0.5 s at x1 has not been shown on real servers.**
 
 ## What was left alone
 

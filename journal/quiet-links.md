@@ -1,0 +1,66 @@
+# Beats that follow the load, and fewer checks
+
+## The problem
+
+Nine servers took 4.5 cores on one host, and 8.2 on another, for 400 machines that ended 670 jobs a second. They sent each other 30,000 messages a second:
+2,100 entries, and 4,460 questions for hints, each with a majority's check. The beat followed only the number of workers at a server, and was 1 ms.
+At x1 it was 10 ms, which was 5 ms of a submission's 13.
+
+## The design
+
+| Change | Why it is safe, or cheap |
+|---|---|
+| Reports and grants wait up to 50 ms where many slots run long jobs | The wait is at most a two-hundredth of the mean job. A quiet link, and a grant from a short line, do not wait |
+| A question for hints has no majority check | The board only steers. Whatever must see all that was answered still asks with one |
+| A leader holds a change of mere counts until a round time, 100 or 200 ms apart | A change to a short lane, or to permits, is news and leaves at once |
+| All partitions tick at the same round times | Ticks are still never more than 200 ms apart |
+| Callers' beat is 5 ms at a crowded server, and 10 ms while entries take 10 ms | The time of an entry shows a shortage of processor, disk or network alike |
+| On the beat of 5 ms a leader waits 1 ms for the rest of a wave, and the reads' check rides on its entry | The check is begun before the entry leaves. After 4 ms it is also sent by itself, to pass a slow disk |
+
+## What they gain
+
+Nine servers with TLS, 18 partitions and 400 machines, on an idle host, one run each:
+
+| | Before | After |
+|---|---|---|
+| Cores, without the compilers | 8.21 | **3.29** |
+| Shares of 4:2:1 | 0.553, 0.277, 0.139 | The same |
+| An urgent job's wait, median and longest | 9 and 33 ms | 7 and 29 ms |
+| A lone batch's wait, the same | 0.77 and 1.54 s | 0.84 and 1.53 s |
+| Goodput | 99.95% | **99.73%** |
+
+So jobs of 15 s pay a fifth of a percent. Of what is left, the peers' sockets take 1.12 cores and the replicas 1.05.
+That run still sent counts every 100 ms. With over twelve partitions they now come every 200, which was not timed.
+
+The parts were counted by themselves only with nine fronts on simulated time, under a like fleet whose jobs end in bunches:
+
+| | Entries a second | Questions a second | Slots busy |
+|---|---|---|---|
+| Without the fleet's beat, and so without held counts | 706 | 3,060 | 99.98% |
+| With the beat | 358 | 1,677 | 99.90% |
+| And counts held for 100 ms | 353 | 1,384 | 99.88% |
+
+A question with no check takes two messages, where it took six. The ticks' gain was not measured.
+
+## Waves near the limit
+
+At first a leader waited for its wave on the beat of 10 ms too. `release-day-short.toml` at x1.5, on an idle host, one run each:
+
+| | A server's CPU: three live; two | Median submission | Its worst window's p99 | Median read |
+|---|---|---|---|---|
+| Before all these changes | 301%; 331% | 18 ms | 83 ms | 12 ms |
+| With them | 290%; 306% | **22 ms** | **129 ms** | 15 ms |
+
+So they saved 4 to 8% of the CPU, and callers waited longer. Three later runs on a slower host, with other changes in them too, were worse than one without.
+We infer that a loop which gives up its core for a millisecond waits much longer to get it back, as [the tick](one-tick.md) had shown before.
+A leader now waits only while entries are quick.
+
+## What failed, and what was not built
+
+- **The fleet's beat alone made rare jobs wait.** A job that only one machine could run waited up to 79 ms, first for hints that the next entry would bring, and then for the beat of grants.
+  So a front leaves its question as soon as it did before, and grants from short lines keep the old beat. The longest wait is now 31 ms in that test.
+- **A bound on unsent leases held by luck.** Leases were counted nowhere between their grant and the task that sends them. With other timing 34 MB waited, of 33.5 allowed. It is now 28 at most.
+- **Pushing hints,** in place of questions, would halve their messages again. But the questions also carry each server's positions, which is how a leader finds that it has gone back in time. Not built.
+- **Followers' tails on answers.** They are 360 questions a second at x1, beside 10,000 reads, and their cost is in each result and not in the question. Not built.
+- **Writing to a peer's socket from the replica's loop** would save one wake-up a message: about 0.02 core at x1, by arithmetic. Not built.
+- Pulses, probes and heartbeats are 2,900 messages a second on nine servers, whatever the load. They were left alone, since slow and silent servers are found by them.
