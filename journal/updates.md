@@ -29,6 +29,12 @@ That would leave half a sweep updated if a server died, so an update of a queue 
 - **Fewer retries** must not surprise a worker. It reports a failure at once if the job has a retry left, and otherwise first asks whether its machine is to blame. So such an attempt keeps one retry.
 - **Slots** are counted from the grant, so a running job gives back what it took.
 
+## What we got wrong
+
+- A job that fails on one machine and passes on another goes back to the first, to judge it. After an update it might no longer fit there, and waited for ever. Now that failure stands, as if the machine had left.
+  To let the return ignore the update would have run the job where its user had just forbidden that.
+- Servers of 0.5.0 passed over a rerun's new fields, and ran it with the old settings. The client now asks for their level first.
+
 ## Measured
 
 Three servers with 12 partitions on six cores of a crowded host. The sweep has 3 million jobs, of which 60,000 to 180,000 are leased. Three runs each, by the API.
@@ -39,7 +45,7 @@ Three servers with 12 partitions on six cores of a crowded host. The sweep has 3
 | A queue's memory | 0.24; 0.15; 0.15 | 37; 35; 58 |
 | A sweep's memory, retries and a label, at first | 0.46; 0.54; 0.54 | 208; 470; 225 |
 
-A new label recounts what each running job holds. At first it merged that job's changes and built its list of needs anew for each. The last answer is now kept, since neighbours are alike.
+A new label recounts what each running job holds. At first it merged that job's changes and built its list of needs anew for each. The last answer is now kept, since neighbours are alike. That was not timed again.
 
 ## What is left
 

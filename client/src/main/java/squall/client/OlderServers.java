@@ -20,6 +20,14 @@ record OlderServers(int level, String harm) {
     if (request instanceof ActRequest act && act.getOlderThanMs() != 0) {
       return Optional.of(new OlderServers(1, "delete jobs of any age"));
     }
+    if (request instanceof RerunRequest rerun
+        && (rerun.hasSlots()
+            || rerun.hasRetries()
+            || rerun.hasDeadlineMs()
+            || rerun.getRequireCount() > 0)) {
+      return Optional.of(
+          new OlderServers(3, "keep the original's slots, retries, labels and deadline"));
+    }
     if (request instanceof RerunRequest rerun && (rerun.hasSetupScript() || rerun.hasFiles())) {
       return Optional.of(new OlderServers(1, "keep the original's setup and files"));
     }

@@ -226,6 +226,17 @@ class OutcomesTest {
   }
 
   @Test
+  void norDoesARerunWhoseNewLabelsTheyWouldIgnore() {
+    RerunRequest rerun = RerunRequest.newBuilder().putRequire("a", "b").build();
+    first.on(
+        AdminGrpc.getGetClusterMethod(), _ -> ClusterStatus.newBuilder().setApiLevel(2).build());
+    try (SquallClient client = client(IN_ORDER, first.url())) {
+      assertThat(codeOf(() -> client.call(JobsGrpc.getRerunMethod(), rerun)))
+          .isEqualTo(Status.Code.FAILED_PRECONDITION);
+    }
+  }
+
+  @Test
   void aBackupLogsWhatItCouldNotPin(@TempDir Path folder) throws IOException {
     first.on(
         AdminGrpc.getBackupMethod(), _ -> BackupPage.newBuilder().setWarning("No pin.").build());

@@ -7,12 +7,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.ActReply;
 import squall.api.ActRequest;
+import squall.api.Job;
 import squall.api.JobChanges;
 import squall.api.JobState;
 import squall.api.Selector;
 import squall.api.Verb;
 import squall.platform.sim.Host;
 import squall.simulation.client.Script;
+import squall.simulation.client.SimWorker;
 import squall.simulation.client.Submission.Receipt;
 
 /** Updates on real workers, and through the death of a server. */
@@ -58,5 +60,23 @@ final class UpdatesTest {
 
     assertThat(lab.truth.job(sweep.ids().getFirst()).getState())
         .isEqualTo(JobState.JOB_STATE_SUCCEEDED);
+  }
+
+  /** Each passes its second run, and would then go back to the machine that failed it. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 3})
+  void aFailureStandsOnAMachineThatTheJobNoLongerFits(int retries) {
+    SimWorker small = lab.worker(2);
+    small.breakFor(_ -> true, 12_000);
+    Receipt sweep =
+        lab.submitSweep(2, Script.lasting(12_000), it -> it.getJobBuilder().setRetries(retries));
+    lab.sim.runFor(3_000);
+    lab.worker(8);
+
+    ActRequest request = update(sweep, JobChanges.newBuilder().setSlots(4));
+    var _ = lab.sim.<ActReply>ask((front, caller) -> front.jobs().act(request, caller)).value();
+    lab.sim.runFor(120_000);
+
+    assertThat(sweep.ids()).map(lab.truth::job).allMatch(Job::hasResult);
   }
 }

@@ -280,6 +280,7 @@ public final class Reviews {
     Optional<OpenFailure> open = find(job, asked);
     if (open.isPresent()) {
       status.setStage(stage(job)).setRefuted(open.get().getRefuted());
+      status.setAwaitsReturn(stage(job) == Stage.STAGE_RETURNING && !job.isRunning());
       int retriesLeft = job.retries() - job.failures();
       status.setRetriesSuffice(retriesLeft >= of(job).getFailuresCount());
       of(job).getFailuresList().forEach(failure -> status.addFailedOn(failure.getWorker()));

@@ -2,9 +2,11 @@ package squall.server.fleet;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -23,6 +25,7 @@ import squall.core.proto.ReviewStatus;
 import squall.core.proto.Shape;
 import squall.server.FrontParts;
 import squall.server.call.Calls;
+import squall.server.dispatch.Pull.Lack;
 import squall.server.lease.Session;
 import squall.server.lease.Sessions;
 import squall.server.proto.FitCount;
@@ -42,6 +45,9 @@ public final class Inquiries {
 
   /** After so many machines a worker waits for no other, but only for news of other jobs. */
   private static final int ENOUGH_TRIES = 3;
+
+  /** What a machine may come to lack when a job's settings change. */
+  private static final Set<Lack> OUTGROWN = EnumSet.of(Lack.SLOTS, Lack.MEMORY, Lack.LABELS);
 
   private final FrontParts parts;
   private final Sessions sessions;
@@ -77,10 +83,26 @@ public final class Inquiries {
             .setInstance(asker.hello().getInstance())
             .setSuspect(inquiry.getSuspected() ? asker.hello().getWorker() : "")
             .setStepValue(inquiry.getStepValue());
+    return inquire(job, inquire)
+        .thenCompose(
+            status ->
+                cannotReturn(status, asker)
+                    ? inquire(job, inquire.setStep(Inquiry.Step.STEP_STAND))
+                    : completedFuture(status))
+        .thenCompose(status -> describe(finding, job, inquiry, status));
+  }
+
+  private CompletableFuture<ReviewStatus> inquire(JobId job, Inquire.Builder inquire) {
+    Order order = Order.newBuilder().setInquire(inquire).build();
     return parts
         .partitions()
-        .order(job.partition(partitions), Order.newBuilder().setInquire(inquire).build())
-        .thenCompose(reply -> describe(finding, job, inquiry, reply.getReview()));
+        .order(job.partition(parts.partitions().count()), order)
+        .thenApply(reply -> reply.getReview());
+  }
+
+  /** A machine that a job has outgrown cannot be judged by it, so it is as if that had left. */
+  private static boolean cannotReturn(ReviewStatus status, Session asker) {
+    return status.getAwaitsReturn() && OUTGROWN.contains(asker.pull().lack(status.getShape()));
   }
 
   private CompletableFuture<Finding> describe(
