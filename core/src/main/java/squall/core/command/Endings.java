@@ -80,7 +80,8 @@ public final class Endings {
         transitions.requeue(job, counted(job, ending, count), 0);
       }
       case Transition.Grow(Transition.Count count) -> {
-        job.growTo(MemoryGrowth.nextMib(transitions.shape(job).getMemoryMib(), job.batch.spec()));
+        transitions.growMemory(
+            job, MemoryGrowth.nextMib(transitions.shape(job).getMemoryMib(), job.batch.spec()));
         transitions.requeue(job, counted(job, ending, count), 0);
       }
       case Transition.NextSlice(Transition.Count count) ->

@@ -386,6 +386,11 @@ public final class JobTransitions {
     provisionalResults.put(job, verdict);
   }
 
+  /** For its next attempts. It must still be running. */
+  public void growMemory(Started job, int memoryMib) {
+    job.growTo(memoryMib);
+  }
+
   /** Its holder has freed its slots after so long, though it keeps the lease. */
   public void noteRan(Started job, long ranMs) {
     if (now.format >= 10 && ranMs > 0 && ranMs <= Integer.MAX_VALUE) {
