@@ -5,9 +5,10 @@ import squall.replication.Cluster;
 import squall.server.board.Board;
 import squall.server.board.HintPoller;
 import squall.server.board.MemoryBudget;
-import squall.server.objects.ObjectStore;
-import squall.server.objects.StoreAccess;
+import squall.server.config.FrontConfig;
 import squall.server.route.Partitions;
+import squall.server.store.ObjectStore;
+import squall.server.store.StoreAccess;
 
 /** What every service of a front is built on. All that changes in it belongs to {@code loop}. */
 public record FrontParts(

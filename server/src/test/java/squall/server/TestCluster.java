@@ -27,10 +27,12 @@ import squall.platform.sim.World;
 import squall.replication.Receipt;
 import squall.replication.ReplicatedStateMachine;
 import squall.server.call.Caller;
+import squall.server.call.Positions;
 import squall.server.call.SocketLoop;
+import squall.server.config.FrontConfig;
+import squall.server.front.Front;
 import squall.server.host.Divergences;
-import squall.server.host.transport.Positions;
-import squall.server.objects.StoreAccess;
+import squall.server.store.StoreAccess;
 import squall.server.webhooks.Poster;
 
 /**

@@ -1,6 +1,6 @@
 package squall.simulation;
 
-import static squall.server.FrontConfig.HEAVY_SAVE_BYTES_PER_SECOND;
+import static squall.server.config.FrontConfig.HEAVY_SAVE_BYTES_PER_SECOND;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import squall.replication.Tuning;
-import squall.server.FrontConfig;
-import squall.server.Thresholds;
+import squall.server.config.FrontConfig;
+import squall.server.config.Thresholds;
 import squall.simulation.client.Campaign;
 import squall.simulation.cluster.Setup;
 import squall.simulation.fault.Fault;

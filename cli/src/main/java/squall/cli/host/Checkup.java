@@ -20,7 +20,7 @@ import squall.cli.output.Text;
 import squall.platform.real.LibraryFolder;
 import squall.platform.real.PeerSettings;
 import squall.replication.Server;
-import squall.server.host.config.Addresses;
+import squall.server.config.Addresses;
 import squall.server.host.security.TlsFiles;
 import squall.server.host.transport.Connections;
 

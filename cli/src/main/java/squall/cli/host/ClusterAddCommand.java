@@ -23,7 +23,7 @@ import squall.client.ConnectionSettings;
 import squall.client.SquallClient;
 import squall.client.SquallException;
 import squall.replication.Server;
-import squall.server.host.config.Addresses;
+import squall.server.config.Addresses;
 import squall.server.host.config.ClusterConfig;
 import squall.server.host.config.ClusterFolder;
 

@@ -23,7 +23,7 @@ import squall.cli.Terminal;
 import squall.cli.output.Text;
 import squall.cli.worker.ClusterNotes;
 import squall.replication.Server;
-import squall.server.host.config.Addresses;
+import squall.server.config.Addresses;
 import squall.server.host.config.Backup;
 import squall.server.host.config.ClusterConfig;
 import squall.server.host.config.ClusterFolder;

@@ -30,7 +30,7 @@ import squall.cli.Terminal;
 import squall.client.SquallClient;
 import squall.client.SquallException;
 import squall.replication.Server;
-import squall.server.host.config.Addresses;
+import squall.server.config.Addresses;
 import squall.server.host.config.ClusterFolder;
 import squall.server.host.config.PrivateFiles;
 import squall.worker.process.folders.WorkFolders;

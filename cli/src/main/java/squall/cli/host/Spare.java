@@ -35,7 +35,7 @@ import squall.client.SquallException;
 import squall.platform.real.Credentials;
 import squall.platform.real.PeerSettings;
 import squall.replication.Server;
-import squall.server.host.config.Addresses;
+import squall.server.config.Addresses;
 import squall.server.host.config.ServerConfig;
 import squall.server.host.config.SpareFolder;
 import squall.server.host.security.Authority;

@@ -21,7 +21,7 @@ import squall.cli.ExitCode;
 import squall.cli.Terminal;
 import squall.cli.output.Text;
 import squall.replication.Server;
-import squall.server.host.config.Addresses;
+import squall.server.config.Addresses;
 import squall.server.host.config.Backup;
 import squall.server.host.config.ClusterConfig;
 import squall.server.host.config.ClusterFolder;

@@ -20,7 +20,7 @@ import squall.api.ClusterStatusRequest;
 import squall.api.Done;
 import squall.cli.Desk;
 import squall.replication.Server;
-import squall.server.host.config.Addresses;
+import squall.server.config.Addresses;
 import squall.server.host.config.ClusterFolder;
 import squall.server.host.http.LoopbackServer;
 

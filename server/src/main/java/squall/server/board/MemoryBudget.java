@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
 import squall.core.model.Footprints;
 import squall.core.proto.LaneRoom;
 import squall.core.proto.MemoryUse;
-import squall.server.Thresholds;
 import squall.server.call.Refusal;
+import squall.server.config.Thresholds;
 import squall.server.proto.Heap;
 
 /**

@@ -28,10 +28,10 @@ import squall.server.board.Board;
 import squall.server.board.LaneView;
 import squall.server.board.Line;
 import squall.server.call.Refusal;
-import squall.server.objects.StoreHealth;
 import squall.server.route.PartitionCommand;
 import squall.server.route.Partitions;
 import squall.server.route.Reply;
+import squall.server.store.StoreHealth;
 
 /**
  * Matches the pulls at this server with the work on its board, and asks partitions for the leases.

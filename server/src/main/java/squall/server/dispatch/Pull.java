@@ -23,7 +23,7 @@ import squall.server.board.Line;
 import squall.server.board.Line.Rank;
 import squall.server.board.PlacementKeys;
 import squall.server.board.ShapeGroup;
-import squall.server.objects.StoreHealth;
+import squall.server.store.StoreHealth;
 
 /** A worker's free room, parked at this server until jobs fill it. The front's loop owns it. */
 public final class Pull {

@@ -36,7 +36,7 @@ public final class Headcount {
 
   private Headcount() {}
 
-  static Fleet of(String server, Sessions sessions, FleetRequest request) {
+  public static Fleet of(String server, Sessions sessions, FleetRequest request) {
     List<Session> chosen =
         sessions.alive().filter(s -> matches(s.hello(), request.getLabelsMap())).toList();
     Map<String, FleetCounts.Builder> byLabel = new TreeMap<>();
@@ -69,7 +69,7 @@ public final class Headcount {
         .build();
   }
 
-  static Fleet.Builder merge(Collection<Fleet> parts, FleetRequest request) {
+  public static Fleet.Builder merge(Collection<Fleet> parts, FleetRequest request) {
     Map<String, FleetCounts.Builder> byLabel = new TreeMap<>();
     Map<String, Integer> byVersion = new TreeMap<>();
     for (Fleet part : parts) {

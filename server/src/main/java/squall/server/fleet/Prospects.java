@@ -30,7 +30,7 @@ import squall.server.proto.Prospect;
  * slow machine takes and what it gives up: a job belongs elsewhere if its backlog is short and
  * others would start it soon. The front's loop owns it. See journal/slow-machines.md.
  */
-final class Prospects implements OtherMachines {
+public final class Prospects implements OtherMachines {
   /** A backlog is long if it lasts so many times as long as a job takes on the slow machine. */
   private static final int LONG_TO_TAKE = 2;
 
@@ -67,7 +67,7 @@ final class Prospects implements OtherMachines {
   private long countedMs = Long.MIN_VALUE;
 
   /** {@code idleSlots} counts those of the whole fleet. */
-  Prospects(FrontParts parts, Sessions sessions, LongSupplier idleSlots) {
+  public Prospects(FrontParts parts, Sessions sessions, LongSupplier idleSlots) {
     this.parts = parts;
     this.sessions = sessions;
     this.idleSlots = idleSlots;

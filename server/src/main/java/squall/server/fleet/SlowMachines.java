@@ -26,7 +26,7 @@ import squall.server.speed.WantedKinds;
  * are to give up. Each report has all of its machine's evidence, so a worker that changes servers
  * loses none. The front's loop owns it. See journal/slow-machines.md.
  */
-final class SlowMachines {
+public final class SlowMachines {
   private static final int SHORTEST_CENSUS_MS = 1_000;
   private static final int PERIODS_WANTED = 4;
 
@@ -44,7 +44,7 @@ final class SlowMachines {
   private boolean censusPlanned;
   private long fadedMs;
 
-  SlowMachines(FrontParts parts, Sessions sessions, Prospects prospects) {
+  public SlowMachines(FrontParts parts, Sessions sessions, Prospects prospects) {
     this.parts = parts;
     this.sessions = sessions;
     this.prospects = prospects;
@@ -58,7 +58,7 @@ final class SlowMachines {
             question -> completedFuture(ownCensus(question)));
   }
 
-  void hear(Session session, SpeedReport report) {
+  public void hear(Session session, SpeedReport report) {
     Slowness before = session.speed().finding().slowness();
     FleetSpeed.Finding found = fleet.judge(report);
     session.speed().update(report, found);

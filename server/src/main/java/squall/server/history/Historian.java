@@ -28,6 +28,7 @@ import squall.server.fleet.Survey;
 import squall.server.fleet.Turnover;
 import squall.server.lease.Sessions;
 import squall.server.proto.Census;
+import squall.server.sharing.FleetCost;
 import squall.server.sharing.Teams;
 
 /** Samples the whole cluster every few seconds, and remembers the last hours in memory. */

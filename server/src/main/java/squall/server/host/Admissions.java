@@ -21,7 +21,7 @@ import squall.replication.NodeConfig;
 import squall.replication.Server;
 import squall.server.call.Calls;
 import squall.server.call.Refusal.Kind;
-import squall.server.host.config.Addresses;
+import squall.server.config.Addresses;
 import squall.server.host.config.ClusterConfig;
 import squall.server.host.config.ServerConfig;
 import squall.server.host.security.Tokens;

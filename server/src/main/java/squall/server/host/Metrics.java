@@ -15,7 +15,7 @@ import squall.platform.real.RealPlatform;
 import squall.platform.real.RocksStore;
 import squall.platform.real.ThreadLoop;
 import squall.replication.Node;
-import squall.server.fleet.FleetsService;
+import squall.server.fleet.service.FleetsService;
 import squall.server.history.ClusterTotals;
 import squall.server.host.security.TlsFiles;
 

@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 import squall.api.Frames;
 import squall.replication.wire.CommitPosition;
 import squall.replication.wire.CommitPositions;
-import squall.server.host.transport.Positions;
+import squall.server.call.Positions;
 
 /**
  * Signs positions with the cluster's secret. One that comes back is thus proof of what was

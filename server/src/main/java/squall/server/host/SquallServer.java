@@ -26,9 +26,9 @@ import squall.replication.Cluster;
 import squall.replication.Node;
 import squall.replication.Server;
 import squall.replication.wire.CommitPosition;
-import squall.server.Front;
-import squall.server.FrontConfig;
-import squall.server.Thresholds;
+import squall.server.config.FrontConfig;
+import squall.server.config.Thresholds;
+import squall.server.front.Front;
 import squall.server.host.config.PrivateFiles;
 import squall.server.host.config.ServerConfig;
 import squall.server.host.http.ApiServer;
@@ -36,7 +36,7 @@ import squall.server.host.security.TlsFiles;
 import squall.server.host.security.Tokens;
 import squall.server.host.transport.Connections;
 import squall.server.host.transport.LentLoops;
-import squall.server.objects.StoreAccess;
+import squall.server.store.StoreAccess;
 import squall.server.webhooks.HttpPoster;
 
 /** One server process: its replicas and its front, on real threads, disks and sockets. */

@@ -33,14 +33,13 @@ import squall.core.proto.Verdict;
 import squall.platform.Loop;
 import squall.server.call.Calls;
 import squall.server.call.Refusal;
-import squall.server.objects.LateReports;
-import squall.server.objects.ObjectStore;
-import squall.server.objects.PartitionRecords;
-import squall.server.objects.References;
+import squall.server.jobs.input.References;
 import squall.server.route.CheckedReport;
 import squall.server.route.Partitions;
 import squall.server.route.Reply;
 import squall.server.route.ReportListener;
+import squall.server.store.ObjectStore;
+import squall.server.store.PartitionRecords;
 
 /**
  * Checks what workers report and turns it into commands, for single calls and streams alike. The

@@ -28,13 +28,13 @@ import squall.core.model.MachineIds;
 import squall.platform.Loop;
 import squall.replication.Cluster;
 import squall.server.FrontParts;
-import squall.server.Thresholds;
 import squall.server.board.Board;
 import squall.server.call.Refusal;
+import squall.server.config.Thresholds;
 import squall.server.dispatch.Dispatcher;
 import squall.server.dispatch.Pull;
-import squall.server.objects.ObjectStore;
 import squall.server.route.Partitions;
+import squall.server.store.ObjectStore;
 
 /**
  * The workers connected to this server, and what their sessions share. The front's loop owns it.

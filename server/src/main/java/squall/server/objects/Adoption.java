@@ -15,6 +15,11 @@ import squall.server.call.Ages;
 import squall.server.call.Calls;
 import squall.server.proto.Place;
 import squall.server.proto.StoreSetting;
+import squall.server.store.BucketLink;
+import squall.server.store.GuestPins;
+import squall.server.store.Listings;
+import squall.server.store.ObjectStore;
+import squall.server.store.PositionWriter;
 
 /**
  * Takes an operator's word that the cluster which this one was copied or restored from is gone, so

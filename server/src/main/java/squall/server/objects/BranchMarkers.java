@@ -14,7 +14,12 @@ import squall.core.proto.ObjectsQuery;
 import squall.platform.Bucket.Item;
 import squall.server.FrontParts;
 import squall.server.call.Calls;
+import squall.server.jobs.input.References;
 import squall.server.proto.Place;
+import squall.server.store.BucketLink;
+import squall.server.store.PartitionRecords;
+import squall.server.store.Presence;
+import squall.server.store.TimeMark;
 
 /**
  * Keeps the objects that a lost history may have named. A partition that begins a branch may be on

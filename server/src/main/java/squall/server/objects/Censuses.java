@@ -12,6 +12,9 @@ import squall.core.proto.ObjectsQuery;
 import squall.platform.Bucket;
 import squall.server.FrontParts;
 import squall.server.proto.Place;
+import squall.server.store.ObjectStore;
+import squall.server.store.PartitionRecords;
+import squall.server.store.PeerTrials;
 
 /**
  * How much the store holds. A small one is counted afresh, and a large one as the collector last

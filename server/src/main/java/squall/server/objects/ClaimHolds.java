@@ -13,7 +13,12 @@ import java.util.concurrent.CompletableFuture;
 import squall.platform.Bucket;
 import squall.platform.Bucket.Item;
 import squall.server.FrontParts;
+import squall.server.jobs.input.References;
 import squall.server.proto.Place;
+import squall.server.store.Claims;
+import squall.server.store.Listings;
+import squall.server.store.ObjectStore;
+import squall.server.store.Presence;
 
 /**
  * Keeps the objects that {@link Claims} name. A claim whose server died may be the only trace of a

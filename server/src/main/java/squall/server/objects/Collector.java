@@ -15,6 +15,8 @@ import squall.server.FrontParts;
 import squall.server.call.Calls;
 import squall.server.call.Refusal;
 import squall.server.proto.BackupPin;
+import squall.server.store.ObjectStore;
+import squall.server.store.PartitionRecords;
 
 /**
  * Says when and where the store is swept, at the server that has the {@link CollectorDuty}.

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.Map;
 import squall.server.FrontParts;
 import squall.server.call.Calls;
+import squall.server.store.ObjectStore;
 
 /**
  * Says whether this server collects. The leader of partition 0 does, and while it cannot use the

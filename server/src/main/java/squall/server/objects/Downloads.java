@@ -38,8 +38,12 @@ import squall.server.FrontParts;
 import squall.server.call.Calls;
 import squall.server.call.Refusal;
 import squall.server.jobs.input.Checks;
+import squall.server.jobs.input.References;
 import squall.server.jobs.read.Privacy;
 import squall.server.proto.Place;
+import squall.server.store.PartitionRecords;
+import squall.server.store.Presence;
+import squall.server.store.StoreHealth;
 
 /**
  * Gives addresses to download from. A token reads what {@link Privacy} lets it, and a lease only

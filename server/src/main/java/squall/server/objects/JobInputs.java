@@ -22,6 +22,7 @@ import squall.core.proto.ObjectsQuery;
 import squall.core.proto.ObjectsReply;
 import squall.core.proto.OutputsQuery;
 import squall.server.jobs.find.Target;
+import squall.server.store.PartitionRecords;
 
 /** Finds the outputs that a running job takes as an input, one partition after another. */
 record JobInputs(PartitionRecords records) {

@@ -15,6 +15,7 @@ import squall.api.Result;
 import squall.platform.Bucket;
 import squall.server.FrontParts;
 import squall.server.jobs.read.Encoded;
+import squall.server.store.ObjectStore;
 
 /**
  * Adds to a job the files that its result lists in the store. Callers who ask at the same time

@@ -33,9 +33,11 @@ import squall.server.chores.OutboxRelay;
 import squall.server.jobs.find.Finder;
 import squall.server.jobs.input.Checks;
 import squall.server.jobs.read.Privacy;
-import squall.server.objects.buckets.Buckets;
 import squall.server.proto.Location;
 import squall.server.proto.Place;
+import squall.server.store.ObjectStore;
+import squall.server.store.PartitionRecords;
+import squall.server.store.buckets.Buckets;
 
 /** The store: its setting, and addresses in it. No object's bytes pass here, but a browser's. */
 public final class ObjectsService extends ObjectsGrpc.ObjectsImplBase {

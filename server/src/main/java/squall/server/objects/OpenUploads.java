@@ -23,6 +23,8 @@ import squall.core.proto.Ruling;
 import squall.core.proto.Submit;
 import squall.server.FrontParts;
 import squall.server.call.Calls;
+import squall.server.jobs.input.References;
+import squall.server.store.PartitionRecords;
 
 /**
  * Keeps uploads of inputs from lapsing, until a submission has named them. It runs on the front's

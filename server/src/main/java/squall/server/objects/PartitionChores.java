@@ -18,6 +18,7 @@ import squall.core.proto.ObjectsQuery;
 import squall.core.proto.ObjectsReply;
 import squall.platform.Bucket;
 import squall.server.FrontParts;
+import squall.server.store.PartitionRecords;
 
 /**
  * Does what one partition has left to the collector. A chore's age is told by where the partition's

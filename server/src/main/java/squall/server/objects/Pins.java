@@ -6,8 +6,10 @@ import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.partitioningBy;
 import static java.util.stream.Collectors.toList;
 import static squall.server.call.Refusal.Kind.INVALID;
+import static squall.server.store.PinNames.id;
+import static squall.server.store.PinNames.marker;
+import static squall.server.store.PinNames.numberOf;
 
-import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -20,7 +22,6 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import squall.api.Pin;
 import squall.core.proto.LastPins;
 import squall.core.proto.Names;
@@ -35,6 +36,10 @@ import squall.server.proto.BackupPin;
 import squall.server.proto.Place;
 import squall.server.proto.StoreSetting;
 import squall.server.proto.StoreSettingOrBuilder;
+import squall.server.store.GuestPins;
+import squall.server.store.ObjectStore;
+import squall.server.store.PartitionRecords;
+import squall.server.store.TimeMark;
 
 /**
  * Keeps the objects that backups need. A pin is set before its backup's cut, and a {@link TimeMark}
@@ -360,25 +365,5 @@ public final class Pins {
                   : mark(place, pin);
             })
         .thenApply(mark -> mark.in(place, store));
-  }
-
-  /** Null unless the item is of a pin's mark. */
-  static @Nullable Long numberOf(Place place, Item item) {
-    String start = markers(place);
-    return item.name().startsWith(start)
-        ? Longs.tryParse(item.name().substring(start.length()).replace(TimeMark.SEAL, ""))
-        : null;
-  }
-
-  static String markers(Place place) {
-    return place.getFolder() + "/pin-";
-  }
-
-  private static String marker(Place place, BackupPin pin) {
-    return markers(place) + pin.getNumber();
-  }
-
-  static String id(BackupPin pin) {
-    return "b" + Long.toString(pin.getNumber(), Character.MAX_RADIX);
   }
 }

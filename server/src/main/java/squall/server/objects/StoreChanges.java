@@ -15,11 +15,16 @@ import squall.platform.Bucket;
 import squall.server.FrontParts;
 import squall.server.call.Calls;
 import squall.server.jobs.input.Stamp;
-import squall.server.objects.buckets.Buckets;
 import squall.server.proto.Location;
 import squall.server.proto.Place;
 import squall.server.proto.StoreSetting;
 import squall.server.proto.StoreSettingOrBuilder;
+import squall.server.store.BucketLink;
+import squall.server.store.GuestPins;
+import squall.server.store.ObjectStore;
+import squall.server.store.PeerTrials;
+import squall.server.store.Presence;
+import squall.server.store.buckets.Buckets;
 
 /** Tries a store from every server, and then sets it. It runs on the front's loop. */
 final class StoreChanges {

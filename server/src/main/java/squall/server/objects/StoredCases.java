@@ -14,6 +14,8 @@ import squall.api.CaseReports;
 import squall.api.Job;
 import squall.api.ObjectRef;
 import squall.server.FrontParts;
+import squall.server.store.BucketLink;
+import squall.server.store.ObjectStore;
 
 /** Reads all of a result's test cases, from the store if they are there. For the front's loop. */
 public record StoredCases(FrontParts parts) {

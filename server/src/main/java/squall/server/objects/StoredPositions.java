@@ -14,6 +14,10 @@ import squall.platform.Bucket.Item;
 import squall.server.FrontParts;
 import squall.server.call.Calls;
 import squall.server.proto.Place;
+import squall.server.store.Listings;
+import squall.server.store.ObjectStore;
+import squall.server.store.PartitionRecords;
+import squall.server.store.PositionWriter;
 
 /**
  * Shows the positions that the store holds to the partitions, as a caller's are. One that lacks any

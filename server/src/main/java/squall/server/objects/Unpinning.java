@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import squall.api.Pin;
 import squall.core.proto.ObjectsQuery;
 import squall.server.FrontParts;
+import squall.server.store.PartitionRecords;
 
 /**
  * Sweeps what only pins have kept, once one has gone. That is no partition's litter any more, but

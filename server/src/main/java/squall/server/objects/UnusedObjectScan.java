@@ -26,6 +26,8 @@ import squall.server.FrontParts;
 import squall.server.call.Calls;
 import squall.server.call.Refusal;
 import squall.server.proto.Place;
+import squall.server.store.BucketLink;
+import squall.server.store.PartitionRecords;
 
 /**
  * Lists a part of a place, and deletes what its owners do not need. An owner is asked only after

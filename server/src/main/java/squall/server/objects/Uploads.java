@@ -30,7 +30,13 @@ import squall.platform.Bucket;
 import squall.server.FrontParts;
 import squall.server.call.Refusal;
 import squall.server.jobs.input.Checks;
+import squall.server.jobs.input.References;
 import squall.server.proto.Place;
+import squall.server.store.BucketLink;
+import squall.server.store.ObjectStore;
+import squall.server.store.PartitionRecords;
+import squall.server.store.Presence;
+import squall.server.store.StoreHealth;
 
 /**
  * Gives addresses to upload to: to a lease for its own names, and to a user for those of an upload

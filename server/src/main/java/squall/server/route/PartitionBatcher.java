@@ -15,9 +15,9 @@ import squall.platform.Loop;
 import squall.replication.Answer;
 import squall.replication.Cluster;
 import squall.replication.TimeStanding;
-import squall.server.FrontConfig;
 import squall.server.call.Calls;
 import squall.server.call.Refusal;
+import squall.server.config.FrontConfig;
 
 /**
  * Gathers one server's commands for one partition into log entries, on the server's {@link Linger}.

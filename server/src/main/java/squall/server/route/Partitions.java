@@ -19,9 +19,9 @@ import squall.core.proto.QueryReply;
 import squall.platform.Loop;
 import squall.replication.Answer;
 import squall.replication.Cluster;
-import squall.server.FrontConfig;
 import squall.server.call.Refusal;
 import squall.server.call.SocketLoop;
+import squall.server.config.FrontConfig;
 
 /**
  * How one loop reaches the partitions, wherever they are led. The front's loop has one, and so has

@@ -19,7 +19,6 @@ import squall.core.proto.UsageEntry;
 import squall.core.proto.UsageQuery;
 import squall.server.FrontParts;
 import squall.server.call.Calls;
-import squall.server.history.FleetCost;
 import squall.server.jobs.find.ReadLimit;
 import squall.server.jobs.find.SharedReads;
 

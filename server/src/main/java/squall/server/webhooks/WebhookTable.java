@@ -24,8 +24,8 @@ import squall.core.proto.StoredWebhooks;
 import squall.core.proto.Submit;
 import squall.server.FrontParts;
 import squall.server.call.Refusal;
+import squall.server.config.Addresses;
 import squall.server.fleet.ClusterSettingsClient;
-import squall.server.host.config.Addresses;
 import squall.server.jobs.input.Stamp;
 
 /** The cluster's webhooks, with their secrets. It is used on the front's loop. */

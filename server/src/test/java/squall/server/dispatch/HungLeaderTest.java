@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static squall.server.ToyFleet.job;
 
 import org.junit.jupiter.api.Test;
-import squall.server.Thresholds;
 import squall.server.ToyFleet;
+import squall.server.config.Thresholds;
 
 /** Grants that wait for a hung leader may fill a server's bound, but only until they time out. */
 final class HungLeaderTest {

@@ -15,6 +15,7 @@ import squall.api.SetPoolRequest;
 import squall.api.SetQueueRequest;
 import squall.server.TestCluster;
 import squall.server.ToyFleet;
+import squall.server.fleet.service.FleetsService;
 
 /** A setting that was confirmed stands, and no server shows an older one. */
 class SettingsOnceTest {

@@ -34,15 +34,15 @@ import squall.platform.sim.World;
 import squall.replication.Node;
 import squall.replication.NodeConfig;
 import squall.replication.Server;
-import squall.server.Front;
 import squall.server.TestCluster;
 import squall.server.call.Caller;
+import squall.server.call.Positions;
+import squall.server.front.Front;
 import squall.server.host.config.ClusterConfig;
 import squall.server.host.http.AsJson;
 import squall.server.host.security.TokenTable;
 import squall.server.host.security.Tokens;
-import squall.server.host.transport.Positions;
-import squall.server.objects.StoreAccess;
+import squall.server.store.StoreAccess;
 
 /**
  * A cluster of one server on a simulated machine, with all its services and no port. A halt fails

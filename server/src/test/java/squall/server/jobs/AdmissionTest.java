@@ -17,9 +17,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import squall.api.SubmitRequest;
-import squall.server.FrontConfig;
 import squall.server.TestCluster;
 import squall.server.call.Calls;
+import squall.server.config.FrontConfig;
 
 class AdmissionTest {
   private static Desk withLimit(long limit, long seed) {

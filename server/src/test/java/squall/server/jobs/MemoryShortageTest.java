@@ -24,11 +24,11 @@ import squall.api.SetPoolRequest;
 import squall.api.SetQueueRequest;
 import squall.api.SubmitRequest;
 import squall.api.Verb;
-import squall.server.FrontConfig;
 import squall.server.TestCluster;
-import squall.server.Thresholds;
 import squall.server.call.Calls;
 import squall.server.call.Refusal;
+import squall.server.config.FrontConfig;
+import squall.server.config.Thresholds;
 
 /** When a server's memory runs short, new work waits, and the work in hand goes on. */
 final class MemoryShortageTest {

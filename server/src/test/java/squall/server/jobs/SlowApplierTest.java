@@ -13,9 +13,9 @@ import org.junit.jupiter.api.Test;
 import squall.api.Row;
 import squall.api.StageRowsRequest;
 import squall.api.SubmitRequest;
-import squall.server.FrontConfig;
 import squall.server.TestCluster;
 import squall.server.call.Calls;
+import squall.server.config.FrontConfig;
 
 /** An entry that has timed out is still in the log, and every renewal waits behind it. */
 class SlowApplierTest {

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import squall.server.FrontConfig;
 import squall.server.TestCluster;
-import squall.server.Thresholds;
 import squall.server.ToyMachine;
+import squall.server.config.FrontConfig;
+import squall.server.config.Thresholds;
 
 class FullServerTest {
   @Test

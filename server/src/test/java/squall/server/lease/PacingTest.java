@@ -13,10 +13,10 @@ import squall.api.JobSpec;
 import squall.api.Limits;
 import squall.api.SubmitRequest;
 import squall.api.WorkerMessage;
-import squall.server.FrontConfig;
 import squall.server.TestCluster;
-import squall.server.Thresholds;
 import squall.server.ToyMachine;
+import squall.server.config.FrontConfig;
+import squall.server.config.Thresholds;
 
 /** What a crowded server holds back as its entries get slower. */
 class PacingTest {

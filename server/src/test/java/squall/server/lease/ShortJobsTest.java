@@ -8,10 +8,10 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import squall.api.JobSpec;
 import squall.api.SubmitRequest;
-import squall.server.FrontConfig;
 import squall.server.TestCluster;
-import squall.server.Thresholds;
 import squall.server.ToyMachine;
+import squall.server.config.FrontConfig;
+import squall.server.config.Thresholds;
 
 /** A crowded server gathers what it sends, but not at the cost of slots that turn over quickly. */
 class ShortJobsTest {

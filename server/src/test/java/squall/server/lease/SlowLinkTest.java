@@ -19,9 +19,9 @@ import squall.api.ServerMessage;
 import squall.api.SubmitSweepRequest;
 import squall.api.WorkerMessage;
 import squall.core.model.EncodedLeases;
-import squall.server.FrontConfig;
 import squall.server.TestCluster;
 import squall.server.ToyMachine;
+import squall.server.config.FrontConfig;
 
 class SlowLinkTest {
   private static final int JOBS = 1_000;

@@ -45,6 +45,10 @@ import squall.server.FakePartition;
 import squall.server.ToyMachine;
 import squall.server.jobs.Desk;
 import squall.server.jobs.JobsService;
+import squall.server.jobs.input.References;
+import squall.server.store.Claims;
+import squall.server.store.Presence;
+import squall.server.store.TimeMark;
 
 /** The store keeps what was confirmed, while it is copied, moved, away and shared. */
 class KeepingTest {

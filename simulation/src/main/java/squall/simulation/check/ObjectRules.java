@@ -11,7 +11,7 @@ import squall.api.Input;
 import squall.api.Job;
 import squall.core.model.ObjectName;
 import squall.platform.sim.SimBucket;
-import squall.server.objects.Claims;
+import squall.server.store.Claims;
 
 /**
  * Holds the store against what jobs show to their users, and not against the records that the

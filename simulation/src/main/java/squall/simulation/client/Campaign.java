@@ -14,7 +14,7 @@ import squall.api.StageRowsRequest;
 import squall.api.SubmitSweepRequest;
 import squall.api.SweepOptions;
 import squall.api.Webhook;
-import squall.server.FrontConfig;
+import squall.server.config.FrontConfig;
 import squall.simulation.check.Check;
 import squall.simulation.client.Submission.Receipt;
 import squall.simulation.cluster.Stage;

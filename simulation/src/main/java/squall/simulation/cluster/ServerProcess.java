@@ -13,12 +13,12 @@ import squall.platform.Platform;
 import squall.replication.Node;
 import squall.replication.NodeConfig;
 import squall.replication.ReplicatedStateMachine;
-import squall.server.Front;
 import squall.server.call.Caller;
 import squall.server.call.Calls;
+import squall.server.call.Positions;
 import squall.server.call.SocketLoop;
-import squall.server.host.transport.Positions;
-import squall.server.objects.StoreAccess;
+import squall.server.front.Front;
+import squall.server.store.StoreAccess;
 import squall.simulation.check.Check;
 
 /** One life of a server: the real node and the real front, with no sockets. */

@@ -2,9 +2,9 @@ package squall.simulation.cluster;
 
 import squall.core.model.Footprints;
 import squall.replication.Tuning;
-import squall.server.FrontConfig;
-import squall.server.Thresholds;
 import squall.server.board.MemoryBudget;
+import squall.server.config.FrontConfig;
+import squall.server.config.Thresholds;
 
 /** How a simulated cluster is founded. */
 public record Setup(int servers, int replicas, int partitions, FrontConfig front, Tuning tuning) {

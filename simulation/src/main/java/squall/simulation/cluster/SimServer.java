@@ -16,7 +16,7 @@ import squall.platform.sim.World;
 import squall.replication.Counters;
 import squall.replication.Node;
 import squall.replication.NodeConfig;
-import squall.server.Front;
+import squall.server.front.Front;
 import squall.simulation.check.Check;
 
 /** One server's machine, and a supervisor that starts its process whenever that is down. */

@@ -6,7 +6,7 @@ import io.grpc.stub.StreamObserver;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import squall.server.Front;
+import squall.server.front.Front;
 import squall.simulation.check.Check;
 
 /**

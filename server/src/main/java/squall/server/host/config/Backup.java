@@ -24,7 +24,7 @@ import squall.replication.NodeConfig;
 import squall.replication.Server;
 import squall.replication.backup.BackupReader;
 import squall.replication.wire.BackupHeader;
-import squall.server.Front;
+import squall.server.front.Front;
 
 /** A backup file that was read through and found whole. */
 public final class Backup {

@@ -15,6 +15,7 @@ import java.util.function.Function;
 import squall.api.Durations;
 import squall.replication.NodeConfig;
 import squall.replication.Server;
+import squall.server.config.Addresses;
 
 /**
  * The settings that all servers of a cluster share.

@@ -12,7 +12,8 @@ import squall.platform.real.PeerSettings;
 import squall.replication.NodeConfig;
 import squall.replication.Server;
 import squall.replication.Tuning;
-import squall.server.FrontConfig;
+import squall.server.config.Addresses;
+import squall.server.config.FrontConfig;
 
 /**
  * All that one server is told, checked for agreement.

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import squall.replication.Server;
+import squall.server.config.Addresses;
 import squall.server.host.security.Authority;
 import squall.server.host.security.Pem;
 

@@ -15,6 +15,7 @@ import squall.api.JoinReply;
 import squall.api.SealedAuthority;
 import squall.platform.real.FileDisk;
 import squall.replication.Server;
+import squall.server.config.Addresses;
 import squall.server.host.security.Authority;
 
 /** The folder of `server --join`: empty while its machine is a spare, and then a server's. */

@@ -43,6 +43,7 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import squall.api.Leaders;
+import squall.server.call.Positions;
 import squall.server.host.security.TlsFiles;
 import squall.server.host.security.TokenCheck;
 import squall.server.host.transport.Acceptor;
@@ -50,7 +51,6 @@ import squall.server.host.transport.ApiMethod;
 import squall.server.host.transport.CallGuard;
 import squall.server.host.transport.Connections;
 import squall.server.host.transport.LentLoops;
-import squall.server.host.transport.Positions;
 
 /** A server's one port for clients: every service in every protocol, health and metrics. */
 public final class ApiServer implements AutoCloseable {

@@ -18,6 +18,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import squall.api.Leaders;
+import squall.server.call.Positions;
 import squall.server.call.Refusal;
 import squall.server.call.SocketLoop;
 import squall.server.host.security.Access;

@@ -33,7 +33,7 @@ import squall.server.call.Calls;
 import squall.server.fleet.Machines;
 import squall.server.jobs.find.Standing;
 import squall.server.jobs.input.Checks;
-import squall.server.objects.StoreHealth;
+import squall.server.store.StoreHealth;
 
 /** What keeps queued jobs from starting, other than their turn. It runs on the front's loop. */
 public record Obstacles(FrontParts parts, Machines machines) {

@@ -17,7 +17,6 @@ import squall.api.JobSpecOrBuilder;
 import squall.api.Limits;
 import squall.api.Token;
 import squall.core.model.Changes;
-import squall.server.objects.FileSettings;
 
 /** Checks what a job asks for, and fills in its defaults. */
 public final class Specs {

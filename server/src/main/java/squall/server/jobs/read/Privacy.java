@@ -26,7 +26,7 @@ import squall.server.call.Refusal;
 import squall.server.jobs.find.Finder;
 import squall.server.jobs.find.Target;
 import squall.server.jobs.input.Checks;
-import squall.server.objects.PartitionRecords;
+import squall.server.store.PartitionRecords;
 
 /**
  * A token reads variables' values, checkpoints and files only in the queues where it may submit.

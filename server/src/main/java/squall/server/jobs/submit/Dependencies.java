@@ -30,7 +30,7 @@ import squall.server.jobs.find.Indexes;
 import squall.server.jobs.find.Outcomes;
 import squall.server.jobs.find.Target;
 import squall.server.jobs.input.Checks;
-import squall.server.objects.FileSettings;
+import squall.server.jobs.input.FileSettings;
 
 /** Checks what a submission is to wait for. It runs on the front's loop. */
 record Dependencies(Finder finder) {

@@ -25,7 +25,7 @@ import squall.core.model.Materials;
 import squall.core.model.Templates;
 import squall.core.proto.BatchHeader;
 import squall.server.jobs.input.Checks;
-import squall.server.objects.FileSettings;
+import squall.server.jobs.input.FileSettings;
 
 /**
  * What a rerun keeps of its original's {@link Materials}. A gate goes by a job's columns, so a job

@@ -23,9 +23,9 @@ import squall.server.call.Refusal;
 import squall.server.call.UnparsedJobs;
 import squall.server.jobs.input.Checks;
 import squall.server.jobs.input.Digest;
+import squall.server.jobs.input.FileSettings;
 import squall.server.jobs.input.Specs;
 import squall.server.jobs.input.SubmittedFiles;
-import squall.server.objects.FileSettings;
 
 /**
  * Turns a submission into batches: runs of jobs that differ only in their command. Every submitted

@@ -41,12 +41,12 @@ import squall.server.jobs.find.Indexes;
 import squall.server.jobs.find.Target;
 import squall.server.jobs.input.Checks;
 import squall.server.jobs.input.Digest;
+import squall.server.jobs.input.FileSettings;
 import squall.server.jobs.input.IdempotencyKeys;
 import squall.server.jobs.input.Rights;
 import squall.server.jobs.input.Specs;
 import squall.server.jobs.input.SubmittedFiles;
 import squall.server.jobs.read.Privacy;
-import squall.server.objects.FileSettings;
 
 /**
  * Makes a new sweep of some of a sweep's jobs. It has the same home and layout as the original, so

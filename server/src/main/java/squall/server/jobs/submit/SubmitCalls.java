@@ -23,10 +23,10 @@ import squall.server.call.Calls;
 import squall.server.chores.OutboxRelay;
 import squall.server.jobs.find.Finder;
 import squall.server.jobs.input.Digest;
+import squall.server.jobs.input.FileSettings;
 import squall.server.jobs.input.IdempotencyKeys;
 import squall.server.jobs.input.SubmittedFiles;
 import squall.server.jobs.read.Privacy;
-import squall.server.objects.FileSettings;
 import squall.server.route.Partitions;
 
 /**

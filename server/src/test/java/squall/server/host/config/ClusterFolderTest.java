@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import squall.server.config.Addresses;
 import squall.server.host.security.Pem;
 
 /** What making a cluster writes, and what it leaves alone. */

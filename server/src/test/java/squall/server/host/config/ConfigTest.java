@@ -40,6 +40,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import squall.platform.real.PeerSettings;
 import squall.replication.Server;
+import squall.server.config.Addresses;
 import squall.server.host.security.Authority;
 import squall.server.host.security.Pem;
 import squall.server.host.security.TlsFiles;

@@ -1,0 +1,11 @@
+package squall.server.store.buckets;
+
+import java.io.IOException;
+import java.nio.file.Path;
+
+class MinioTest extends S3Contract {
+  @Override
+  S3Service start(Path dir) throws IOException {
+    return S3Service.minio(dir);
+  }
+}
