@@ -69,7 +69,12 @@ class StarvedTest(WorkerTest):
         self.starve()
         job = self.one.submitted("--timeout=8s", "--", sys.executable, "-c", BURN)
         self.one.await_state(job, "running")
-        self.worker("--name=sound", under=("taskset", "-c", ",".join(self.others)))
+        # Beside a sound machine the job might be moved before its timeout, so that joins later.
+        self.one.squall("hold", job)
+        self.one.await_state(job, "queued")
+        self.worker("--name=sound", "--label=k=v", under=("taskset", "-c", ",".join(self.others)))
+        self.output(self.script("true", "--require=k=v"))
+        self.one.squall("release", job)
         self.output(job)
 
         first, second = self.one.job(job)["attempts"]

@@ -91,3 +91,20 @@ healthy machine lost a lease. Neither is meant to meet the gates: frozen machine
 | `simulation/plant-bugs` | All 54 were caught |
 | 571,000 [recorded calls](../promise-check.md) to real processes under faults, in four runs | The five promises held, and no job passed wrongly. **A broken machine failed 7 of 2,220 tests, and starved servers were too slow to return** |
 | `tools/try_upgrade.py` from seven earlier releases, after TERM and after kills | Results were whole, and running jobs kept their leases |
+
+## The rules of verdicts
+
+These ran once each on a busy machine of 32 cores. They are of 359c91a9, unless a row names another commit. A model that wrote none of the
+product ran and judged the recorded calls, all with TLS.
+
+| Check | Result |
+|---|---|
+| 87,111 recorded calls to four servers, under 8 faults of servers, 35 lost machines and a broken machine | All 72 checks held |
+| 20,552 recorded calls while a cluster of 0.5.0 was upgraded, under 24 faults and a failing MinIO | All 50 checks held. The longest requeue took 31 s, and a worker that stayed on 0.5.0 lost no lease |
+| 190,057 recorded calls with files, floods and restores, on 36e3d034 | All 72 checks held |
+| 84,764 recorded calls while one server's clock was wrong by up to 40 days, on 83243568 | All 50 checks held |
+| 173,994 recorded calls across an upgrade, on ca13af19 | **67 of 72 checks held.** Two failed for bugs of 0.5.0, before the upgrade. Three failed because only workers of 0.5.0 were left for jobs with reports |
+| 2,000 new seeds of the simulation | None failed. Of 11,802 on earlier commits, 49 showed one bug that is now mended, and **one shows a [known issue](../../README.md#known-issues)** |
+| 316 scripts that show earlier bugs on real processes, on 75b197cc | 299 held. Five more hold once their worker has `--no-cleaner`. **Five show known issues or [limits](../../docs/limits.md), and seven fail for other reasons.** Those seven are put down to their scripts or the crowded machine, and only two were confirmed to fail on 0.5.0 too |
+
+No run had five replicas or power cuts. The scripts for overload were not run, and nothing has run against Amazon S3 or a live cloud.

@@ -1,12 +1,14 @@
 package squall.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.grpc.Status;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import squall.api.ActReply;
 import squall.api.ActRequest;
@@ -126,6 +128,25 @@ final class RequeueTest {
   }
 
   @Test
+  @Tag("known-issue")
+  void aSecondRunThatIsSentElsewhereWaitsForAnotherMachineToo() {
+    JudgedFleet fleet = new JudgedFleet(1);
+    fleet.fails = lease -> lease.getAttempt() == 1;
+    fleet.passMs = 40_000;
+    fleet.full(100_000);
+    List<SimWorker> free = List.of(fleet.sound(1), fleet.sound(1));
+    fleet.submit(1);
+    fleet.lab.sim.await("a second run", () -> fleet.runs == 2);
+    SimWorker second = free.stream().filter(it -> it.running() == 1).findFirst().orElseThrow();
+
+    var _ = requeue(fleet.lab, fleet.jobs().getFirst().getId(), true).value();
+    fleet.lab.sim.runFor(15_000);
+
+    assertThatThrownBy(() -> assertThat(second.started().size()).as("starts there").isOne())
+        .hasMessageContaining("starts there");
+  }
+
+  @Test
   void itReturnsIfNoOtherMachineCouldRunIt() {
     lab.worker(4);
     lab.worker(1);
@@ -193,6 +214,10 @@ final class RequeueTest {
   }
 
   private Reply<ActReply> requeue(String id, boolean elsewhere) {
+    return requeue(lab, id, elsewhere);
+  }
+
+  private static Reply<ActReply> requeue(Lab lab, String id, boolean elsewhere) {
     ActRequest request =
         ActRequest.newBuilder()
             .setVerb(Verb.VERB_REQUEUE)
