@@ -191,3 +191,5 @@ Compiling ahead is best again, and stays off. Its stall on a starved server is u
 The wider window had failed the tests of lasting overload before. The last row's three options were not timed apart, and were not taken.
 
 The form that was built differs from that row, and has not been timed by itself.
+
+Later runs on idle machines are in [performance](../docs/performance.md#against-050), for x1, and in [where the time goes](where-the-time-goes.md#each-change-by-itself), for x1.5.

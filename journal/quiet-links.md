@@ -64,3 +64,5 @@ A leader now waits only while entries are quick.
 - **Followers' tails on answers.** They are 360 questions a second at x1, beside 10,000 reads, and their cost is in each result and not in the question. Not built.
 - **Writing to a peer's socket from the replica's loop** would save one wake-up a message: about 0.02 core at x1, by arithmetic. Not built.
 - Pulses, probes and heartbeats are 2,900 messages a second on nine servers, whatever the load. They were left alone, since slow and silent servers are found by them.
+
+Later runs on idle machines are in [performance](../docs/performance.md#against-050), for x1, and in [where the time goes](where-the-time-goes.md#each-change-by-itself), for x1.5.

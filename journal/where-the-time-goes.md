@@ -121,3 +121,40 @@ The large gain lies between 044c8691 and 116cacb6. **No later change showed a ga
 with them workers' loops took 37% of a core, and without them 49. Earlier promotion cut the median pause in both groups, from 20 to 16 ms and from 15 to 9.
 
 The direct path cut a submission from 381 to 235 µs in `calls`, yet callers' loops cost no less in the main job, since they took over the front's work. The run of 116cacb6 in group 1 is left out: the host took 8 cores, and the median submission took 597 ms.
+
+## With the direct path: 4c674949
+
+The run was of 830a85b0 with that commit's change, on another VM than the first table's. The rig used 3,572 s of CPU there and 3,597 s before, so the hosts were about as fast. The limits are the same.
+**It still misses x1.5,** by both p99s and 4,166 refused reads. No promise broke.
+
+| x1.5, with cabb879b in brackets | 50% | 90% | Slowest 1% | Last | Limit | Why the last were last |
+|---|---|---|---|---|---|---|
+| Cold start: slots filled, s | 22 (28) | 26 (34) | 26 (34) | 28 (34) | 5 | Waiting for cores, of which compiling took 112%. Submissions waited up to 24 s (29) |
+| Steady: a submission, ms | 16 (27) | 33 (78) | 78 (260) | 927 (1,529) | 1.3 | A spell at about 450 s, with two servers alive |
+| Steady: a read, ms | 14 (19) | 29 (53) | 66 (254) | 1,271 (2,506) | 0.2 | The same |
+| Storm: orphans queued again, s | 28 (28) | 30 (30) | 31 (31) | 35 (35) | 30 | Waiting for the lease to end |
+| Failover: the worst 2 s | | | 0.4 s (1.4) | | 0.3 s | Waiting for an election |
+| The cores of all servers, steady | 8.4 to 9.0 (10.0) | | | | 2.0 | |
+
+| One server, in % of a core | Cold, to 30 s | 90 to 150 s | 245 to 305 s | Storm, 2 servers | 540 to 600 s, 2 servers |
+|---|---|---|---|---|---|
+| Computing | 160 | 148 | 154 | 170 | 174 |
+| RocksDB; of that, the replicas' look-ups | 6; 3 | 32; 12 | 46; 15 | 44; 19 | 58; 25 |
+| Collecting; compiling | 15; 112 | 9; 5 | 9; 1 | 12; 9 | 13; 1 |
+| Sending: sockets; TLS | 24; 31 | 36; 15 | 36; 15 | 40; 16 | 42; 17 |
+| Disk calls | 5 | 12 | 12 | 12 | 11 |
+| Putting threads to sleep and waking them | 7 | 23 | 26 | 21 | 21 |
+| Idle, of 400 | 42 | 121 | 100 | 75 | 65 |
+| Threads in line for a core | 589 | 216 | 220 | 259 | 248 |
+| Turns on a core each second | 5,500 | 9,400 | 10,300 | 8,000 | 8,800 |
+| Submit p99 of the usual 2 s, ms | 829 | 36 | 36 | 66 | 53 |
+
+What stands in the way:
+
+- **Two survivors have no room for a disturbance.** They use 3.3 of their 4 cores. The worst spell came with the run's three longest pauses, of 49 to 58 ms at 452 to 454 s. We did not trace what began it. The 40 s after the storm also had a second or two over 100 ms.
+- **Servers use over four times the limit, and the largest part is flat.** Java's own computing is half of their CPU, and hardly fell. The callers' loops take 67 to 81% of a core, and the replicas' 74 to 93.
+- **The store's cost still grows with the run.** Look-ups are 40 to 55% cheaper than they were, but double from the second minute to the last. Compactions grow from 14 to 34%, though they now yield.
+- **Each answer is a send of its own.** Flushes to workers and callers take 34 to 46% of a core, about as before.
+- **A cold server compiles for 30 s,** on more than a quarter of its cores.
+
+The campaign was not run again, as the servers did not limit it.
