@@ -289,6 +289,11 @@ public final class Partition {
     return state.queues.changedAfter(version);
   }
 
+  /** Whether they have changed in more than counts. */
+  public boolean hintsHaveNewsAfter(long version) {
+    return state.queues.hasNewsAfter(version);
+  }
+
   /** Whether any job is running or backing off, or ticks have other work to carry on. */
   public boolean hasTimers() {
     return state.transitions.hasTimers()

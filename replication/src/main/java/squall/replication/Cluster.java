@@ -39,6 +39,12 @@ public interface Cluster {
   void query(
       int partition, ByteString query, long timeoutMs, Executor on, Consumer<Answer> callback);
 
+  /** The same, but its answer may be a few seconds out of date, which spares a round trip. */
+  default void peek(
+      int partition, ByteString query, long timeoutMs, Executor on, Consumer<Answer> callback) {
+    query(partition, query, timeoutMs, on, callback);
+  }
+
   /** Whether a position is of this history. The answer is empty if it is not. */
   default void findPosition(
       CommitPosition position, long timeoutMs, Executor on, Consumer<Answer> callback) {

@@ -415,6 +415,13 @@ public final class Node implements Cluster {
   }
 
   @Override
+  public void peek(
+      int partition, ByteString query, long timeoutMs, Executor on, Consumer<Answer> callback) {
+    checkElementIndex(partition, partitions(), "partition");
+    groups.call(partition, Request.Kind.PEEK, query, timeoutMs, via(on, callback));
+  }
+
+  @Override
   public List<String> crampedDisks(int partition) {
     Report leader = roster.leaderReport(partition);
     List<String> voters =

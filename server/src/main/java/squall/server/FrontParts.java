@@ -30,7 +30,7 @@ public record FrontParts(
         cluster,
         partitions,
         board,
-        new HintPoller(board, partitions, loop),
+        new HintPoller(board, partitions, cluster, loop),
         new MemoryBudget(board, cluster.partitions(), config.thresholds(), loop.random()),
         new ObjectStore(loop, cluster, stores));
   }

@@ -136,7 +136,7 @@ final class Leader implements Applier.Audience {
       request.answer(goneBack.get());
     } else if (request.kind() == Request.Kind.POSITION) {
       request.answer(new Answer.Value(has(request.body()) ? request.body() : ByteString.EMPTY));
-    } else if (request.kind() == Request.Kind.QUERY) {
+    } else if (request.kind() != Request.Kind.COMMAND) {
       reads.add(request);
     } else if (context.node.diskFull() && handover.successor().isEmpty()) {
       request.answer(new Answer.Refused("The disk of " + context.node.self + " is full."));

@@ -13,7 +13,7 @@ import squall.replication.ReplicatedStateMachine;
  * leader answers only what it has applied. The check waits for no disk and no entries.
  *
  * <p>A query that a voter passed on in this term has that voter's word already. Where those two are
- * a majority, it needs no check.
+ * a majority, it needs no check. Nor does a peek.
  */
 final class ReadIndexQueue {
   private static final int MAX_WAITING = 100_000;
@@ -37,7 +37,7 @@ final class ReadIndexQueue {
 
   void add(Request query) {
     if (waiting.size() + witnessed.size() < MAX_WAITING) {
-      (makesAMajority(query.witness()) ? witnessed : waiting)
+      (query.kind() == Request.Kind.PEEK || makesAMajority(query.witness()) ? witnessed : waiting)
           .add(new Read(() -> run(query), query.redirect()));
     } else {
       query.answer(

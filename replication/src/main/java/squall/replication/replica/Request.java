@@ -24,6 +24,9 @@ public record Request(
     COMMAND,
     QUERY,
 
+    /** A query that may be answered by a leader that has yet to hear that it is deposed. */
+    PEEK,
+
     /** It is answered with itself if the leader's log has it, and otherwise with nothing. */
     POSITION
   }

@@ -162,6 +162,8 @@ final class Route {
   private static Request.Kind kindOf(Forward forward) {
     if (forward.getPosition()) {
       return Request.Kind.POSITION;
+    } else if (forward.getPeek()) {
+      return Request.Kind.PEEK;
     }
     return forward.getQuery() ? Request.Kind.QUERY : Request.Kind.COMMAND;
   }
@@ -194,6 +196,7 @@ final class Route {
           Forward.newBuilder()
               .setId(id)
               .setQuery(call.kind == Request.Kind.QUERY)
+              .setPeek(call.kind == Request.Kind.PEEK)
               .setPosition(call.kind == Request.Kind.POSITION);
       forward.addAllRequired(call.required);
       forward.setBody(call.body).setTimeoutMs(Math.max(0, call.deadlineMs - loop.nowMs()));

@@ -5,14 +5,17 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import squall.core.proto.HintsQuery;
 import squall.core.proto.Query;
+import squall.core.proto.QueryReply;
 import squall.platform.Loop;
+import squall.replication.Cluster;
 import squall.server.call.Calls;
 import squall.server.call.SharedRead;
 import squall.server.route.Partitions;
 
 /**
  * Keeps the board current. Hints come with the answers to entries, so a busy server never asks; a
- * quiet one leaves a question with each partition, to be answered when something changes.
+ * quiet one leaves a question with each partition, to be answered when something changes. The
+ * board only steers, so such a question needs no check that its leader still leads.
  */
 public final class HintPoller {
   /** Hints that are younger than this need no question. */
@@ -22,20 +25,26 @@ public final class HintPoller {
 
   private final Board board;
   private final Partitions partitions;
+  private final Cluster cluster;
   private final Loop loop;
   private final SharedRead<Boolean> refreshes = new SharedRead<>(this::askAll);
 
   /** By partition: its last question went unanswered, and nothing else was heard meanwhile. */
   private final boolean[] silent;
 
-  public HintPoller(Board board, Partitions partitions, Loop loop) {
+  /** By partition: when a question that was left there was last answered. */
+  private final long[] watchedMs;
+
+  public HintPoller(Board board, Partitions partitions, Cluster cluster, Loop loop) {
+    this.cluster = cluster;
     this.board = board;
     this.partitions = partitions;
     this.loop = loop;
+    watchedMs = new long[partitions.count()];
     silent = new boolean[partitions.count()];
     for (int partition = 0; partition < partitions.count(); partition++) {
       int number = partition;
-      loop.execute(() -> poll(number));
+      loop.execute(() -> watch(number));
     }
   }
 
@@ -51,44 +60,82 @@ public final class HintPoller {
     List<CompletableFuture<Boolean>> answers = new ArrayList<>();
     for (int partition = 0; partition < partitions.count(); partition++) {
       boolean hopeless = silent[partition] && board.isStalled(partition);
-      answers.add(hopeless ? CompletableFuture.completedFuture(false) : ask(partition, false));
+      answers.add(hopeless ? CompletableFuture.completedFuture(false) : ask(partition));
     }
     return Calls.all(answers).thenApply(heard -> !heard.contains(false));
   }
 
-  private void poll(int partition) {
-    int freshMs = Math.max(FRESH_MS, partitions.beat().reportsMs() * 3 / 2);
-    long freshForMs = board.heardMs(partition) + freshMs - loop.nowMs();
-    if (freshForMs > 0) {
-      loop.schedule(freshForMs, () -> poll(partition));
-    } else {
-      var _ =
-          ask(partition, !board.isStalled(partition))
-              .thenAccept(heard -> loop.schedule(heard ? 0 : RETRY_MS, () -> poll(partition)));
-    }
-  }
-
-  private CompletableFuture<Boolean> ask(int partition, boolean wait) {
-    HintsQuery hints =
-        HintsQuery.newBuilder()
-            .setSince(board.version(partition))
-            .setWait(wait)
-            .setDiskShort(board.diskShort(partition))
-            .build();
-    CompletableFuture<Boolean> heard = new CompletableFuture<>();
+  private CompletableFuture<Boolean> ask(int partition) {
+    Query query = Query.newBuilder().setHints(question(partition)).build();
     long askedMs = loop.nowMs();
+    CompletableFuture<Boolean> heard = new CompletableFuture<>();
     Calls.whenDone(
-        partitions.query(partition, Query.newBuilder().setHints(hints).build()),
+        partitions.query(partition, query),
         reply -> {
-          silent[partition] = false;
-          board.heard(partition, reply.getHints());
+          answered(partition, reply);
           heard.complete(true);
         },
         _ -> {
-          silent[partition] = board.heardMs(partition) <= askedMs;
-          board.stalled(partition);
+          unanswered(partition, askedMs);
           heard.complete(false);
         });
     return heard;
+  }
+
+  /** Leaves a question, once no hints have come with other answers for a while. */
+  private void watch(int partition) {
+    long staleAtMs = heardOtherwiseMs(partition) + freshMs();
+    if (staleAtMs > loop.nowMs()) {
+      watchAt(partition, staleAtMs);
+      return;
+    }
+    // Other servers wait for what a leader's own front does with its hints.
+    int countsMs = cluster.leadsHere(partition) ? 0 : partitions.beat().countsMs();
+    HintsQuery.Builder hints =
+        question(partition).setWait(!board.isStalled(partition)).setCountsEveryMs(countsMs);
+    long askedMs = loop.nowMs();
+    Calls.whenDone(
+        partitions.peek(partition, Query.newBuilder().setHints(hints).build()),
+        reply -> {
+          // An answer that was long held does not put off the next question, or news would wait.
+          long freshFromMs = Math.max(askedMs, board.heardMs(partition));
+          answered(partition, reply);
+          watchedMs[partition] = board.heardMs(partition);
+          watchAt(partition, Math.max(loop.nowMs(), freshFromMs + freshMs()));
+        },
+        _ -> {
+          unanswered(partition, askedMs);
+          watchAt(partition, loop.nowMs() + RETRY_MS);
+        });
+  }
+
+  /** On a beat, so that the questions for one server share a message. */
+  private void watchAt(int partition, long ms) {
+    partitions.beat().at(partitions.beat().nextForWorkers(ms), () -> watch(partition));
+  }
+
+  private long heardOtherwiseMs(int partition) {
+    long heardMs = board.heardMs(partition);
+    return heardMs == watchedMs[partition] ? Long.MIN_VALUE : heardMs;
+  }
+
+  private int freshMs() {
+    return Math.max(FRESH_MS, partitions.beat().reportsMs() * 3 / 2);
+  }
+
+  private HintsQuery.Builder question(int partition) {
+    return HintsQuery.newBuilder()
+        .setSince(board.version(partition))
+        .setDiskShort(board.diskShort(partition));
+  }
+
+  private void answered(int partition, QueryReply reply) {
+    silent[partition] = false;
+    board.heard(partition, reply.getHints());
+  }
+
+  private void unanswered(int partition, long askedMs) {
+    silent[partition] = board.heardMs(partition) <= askedMs;
+    board.stalled(partition);
   }
 }

@@ -321,7 +321,8 @@ public final class Sessions {
   }
 
   private void sweep() {
-    partitions.beat().review(count, slots);
+    long busySlots = all().mapToLong(it -> it.status().getBusySlots()).sum();
+    partitions.beat().review(count, slots, Math.clamp(busySlots, 0, slots));
     overload.review(partitions.wasBehindWithin(SWEEP_MS), loop.nowMs());
     reconnects.review(
         cluster.members().stream().filter(Cluster.Member::reachable).count(), count, loop.nowMs());

@@ -2,7 +2,6 @@ package squall.server.partition;
 
 import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -35,11 +34,6 @@ public final class PartitionMachine implements ReplicatedStateMachine {
   /** A read of up to this many jobs by ID does not wait for its turn among long reads. */
   public static final int JOBS_READ_AT_ONCE = 16;
 
-  /** How long a question for hints is held if nothing changes. */
-  private static final int HOLD_MS = 1_500;
-
-  private static final int DISK_CHECK_MS = 100;
-
   private final int number;
   private final Partition partition;
   private final int leaseMs;
@@ -48,12 +42,9 @@ public final class PartitionMachine implements ReplicatedStateMachine {
   private final LongSupplier workersWaitMs;
   private final Comparisons comparisons;
   private final ReadSlices slices;
-  private final ArrayDeque<Held> held = new ArrayDeque<>();
+  private final HeldHints held;
   private @Nullable Ticker ticker;
   private @Nullable RollCaller rollCaller;
-  private boolean watchingDisk;
-
-  private record Held(Query query, Consumer<ByteString> answer, Loop.Timer timer) {}
 
   /** Makes the machines of a cluster's partitions. The suppliers are asked on their loops. */
   public static ReplicatedStateMachine.Factory factory(
@@ -103,6 +94,7 @@ public final class PartitionMachine implements ReplicatedStateMachine {
     this.workersWaitMs = workersWaitMs;
     this.partition = partition;
     this.slices = slices;
+    held = new HeldHints(partition, loop, diskShort, this::answer);
     partition.onLeaseFailure(PartitionMachine::replyFailed);
   }
 
@@ -119,8 +111,8 @@ public final class PartitionMachine implements ReplicatedStateMachine {
     if (comparison != null) {
       comparisons.compared(number, comparison);
     }
-    if (!held.isEmpty() && partition.hintsChangedAfter(index - 1)) {
-      answerHeld();
+    if (partition.hintsChangedAfter(index - 1)) {
+      held.review();
     }
     if (ticker != null) {
       ticker.wake();
@@ -153,42 +145,10 @@ public final class PartitionMachine implements ReplicatedStateMachine {
   @Override
   public void query(ByteString bytes, Consumer<ByteString> answer) {
     Query query = Codecs.parse(Query.parser(), bytes);
-    if (query.getHints().getWait()
-        && !partition.hintsChangedAfter(query.getHints().getSince())
-        && !isDiskNews(query)) {
-      held.addLast(new Held(query, answer, loop.schedule(HOLD_MS, this::answerHeld)));
-      watchDisk();
+    if (query.getHints().getWait()) {
+      held.add(query, answer);
     } else {
       answer(query, answer);
-    }
-  }
-
-  /** A disk that fills or is freed is news for held questions, though no entry brings it. */
-  private void watchDisk() {
-    if (watchingDisk || held.isEmpty()) {
-      return;
-    }
-    watchingDisk = true;
-    loop.schedule(
-        DISK_CHECK_MS,
-        () -> {
-          watchingDisk = false;
-          if (held.stream().anyMatch(question -> isDiskNews(question.query))) {
-            answerHeld();
-          }
-          watchDisk();
-        });
-  }
-
-  private boolean isDiskNews(Query query) {
-    return query.getHints().getDiskShort() != diskShort.getAsBoolean();
-  }
-
-  private void answerHeld() {
-    while (!held.isEmpty()) {
-      Held question = held.removeFirst();
-      question.timer.cancel();
-      answer(question.query, question.answer);
     }
   }
 
@@ -289,7 +249,7 @@ public final class PartitionMachine implements ReplicatedStateMachine {
       ticker.stop();
       ticker = null;
     }
-    answerHeld();
+    held.answerAll();
     slices.finishAll(partition);
   }
 }

@@ -31,6 +31,9 @@ final class Ticker {
 
   private static final int TICKS_IN_CHECK = 5;
 
+  /** A tick waits this long for the commands of its beat, with which it shares its messages. */
+  private static final int COMPANY_MS = 2;
+
   private final Partition partition;
   private final Leadership leadership;
   private final Loop loop;
@@ -42,7 +45,7 @@ final class Ticker {
   private long graceUntilMs = Long.MIN_VALUE;
   private boolean running;
   private boolean stopped;
-  private long tickedAtMs;
+  private long dueMs;
   private long countedMs;
   private int unansweredMs;
 
@@ -78,9 +81,9 @@ final class Ticker {
   void wake() {
     if (!running && partition.hasTimers()) {
       running = true;
-      tickedAtMs = loop.nowMs();
+      planNext();
       countedMs = leadership.majorityMs();
-      loop.schedule(Partition.TICK_MS, this::beat);
+      awaitDue();
     }
   }
 
@@ -90,7 +93,7 @@ final class Ticker {
 
   /** A tick that followed a renewal into the log would charge it for time before it was sent. */
   void tickIfDue() {
-    if (loop.nowMs() - tickedAtMs >= Partition.TICK_MS) {
+    if (loop.nowMs() >= dueMs) {
       tick();
     }
   }
@@ -99,15 +102,25 @@ final class Ticker {
     running = !stopped && partition.hasTimers();
     if (running) {
       tickIfDue();
-      loop.schedule(tickedAtMs + Partition.TICK_MS - loop.nowMs(), this::beat);
+      awaitDue();
     }
+  }
+
+  private void awaitDue() {
+    loop.schedule(dueMs + COMPANY_MS - loop.nowMs(), this::beat);
+  }
+
+  /** All partitions tick at the same round times, and never further apart than a tick. */
+  private void planNext() {
+    long leftMs = Partition.TICK_MS - Math.floorMod(loop.wallMs(), Partition.TICK_MS);
+    dueMs = loop.nowMs() + (leftMs <= COMPANY_MS ? Partition.TICK_MS : leftMs);
   }
 
   private void tick() {
     long majorityMs = leadership.majorityMs();
     int elapsedMs = (int) Math.min(maxUnansweredMs - unansweredMs, majorityMs - countedMs);
     countedMs = majorityMs;
-    tickedAtMs = loop.nowMs();
+    planNext();
     if (running && !stopped && elapsedMs > 0) {
       Commands.Builder tick =
           Commands.newBuilder()

@@ -3,17 +3,25 @@ package squall.server.route;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import squall.platform.Loop;
 
 /**
- * When a server sends. A message or an entry costs about the same whatever it holds, and each of
- * many workers gains little from a quicker answer, so the beat slows as workers join. All links
- * keep the same one, so that what they send, and what follows from it, shares packets, wake-ups and
- * syncs. It follows the wall clock, so that the servers keep it together. The front's loop owns it.
+ * When a server sends. A message or an entry costs about the same whatever it holds, so load slows
+ * two beats: one for callers, and one for the fleet, which gains less from a quick answer. All links
+ * keep the same ones, so that what they send, and what follows from it, shares packets, wake-ups and
+ * syncs. They follow the wall clock, so that the servers keep them together. The front's loop owns
+ * it, but any thread may ask when something leaves.
+ *
+ * <p>See journal/quiet-links.md.
  */
 public final class Linger {
   private static final int SLOWEST_MS = 10;
+
+  /** Each divides the slowest, so that servers with different loads still meet. */
+  private static final int[] PERIODS_MS = {SLOWEST_MS, 5, 2};
+
   private static final int BEATS_FOR_GRANTS = 5;
 
   /** Reports wait longer where there are more links, so a server's entries a second stay level. */
@@ -22,6 +30,16 @@ public final class Linger {
   /** Slots that are filled more often than this would lose over 0.5% to the wait for a grant. */
   private static final int SHORT_JOB_MS = 10_000;
 
+  /** As many busy slots send about as much as the fewest workers that are many. */
+  private static final int MANY_BUSY_SLOTS = 800;
+
+  // A crowded server's callers get the slowest beat once entries take this long, and until that.
+  private static final int SLOW_ENTRY_MS = 10;
+  private static final int QUICK_ENTRY_MS = 7;
+
+  /** One pause of the collector must not change the beat. */
+  private static final int ENTRY_TIMES_AVERAGED = 8;
+
   /** Two clocks that are read in whole milliseconds seem to drift by this much. */
   private static final int JITTER_MS = 1;
 
@@ -29,11 +47,17 @@ public final class Linger {
   private final int beatsForReports;
   private final int manyWorkers;
   private final Long2ObjectMap<List<Runnable>> due = new Long2ObjectOpenHashMap<>();
-  private int periodMs = 1;
-  private long wallAheadMs;
+
+  /** The period that the number of workers calls for. */
+  private volatile int crowdMs = 1;
+
+  private volatile int fleetMs = 1;
+  private volatile boolean entriesAreSlow;
+  private volatile long wallAheadMs;
+  private volatile boolean jobsAreShort;
+  private double usualEntryMs;
   private long reviewedMs;
   private long jobsGranted;
-  private boolean jobsAreShort;
 
   Linger(Loop loop, int partitions, int manyWorkers) {
     this.loop = loop;
@@ -48,15 +72,30 @@ public final class Linger {
     jobsGranted += jobs;
   }
 
+  /** Called a few times a second, with the time that entries now take. */
+  void noteEntryMs(long entryMs) {
+    usualEntryMs += (Math.min(entryMs, 2 * SLOW_ENTRY_MS) - usualEntryMs) / ENTRY_TIMES_AVERAGED;
+    entriesAreSlow = usualEntryMs >= (entriesAreSlow ? QUICK_ENTRY_MS : SLOW_ENTRY_MS);
+  }
+
   /** Called about once a second, with this server's part of the fleet. */
-  public void review(int workers, long slots) {
+  public void review(int workers, long slots, long busySlots) {
     long now = loop.nowMs();
-    jobsAreShort = jobsGranted * SHORT_JOB_MS > slots * (now - reviewedMs);
+    long slotMs = now - reviewedMs;
+    jobsAreShort = jobsGranted * SHORT_JOB_MS > slots * slotMs;
+    long jobMs = busySlots * slotMs / Math.max(1, jobsGranted);
     jobsGranted = 0;
     reviewedMs = now;
     long aheadMs = loop.wallMs() - now;
     wallAheadMs = Math.abs(aheadMs - wallAheadMs) > JITTER_MS ? aheadMs : wallAheadMs;
-    periodMs = Math.clamp(Math.ceilDiv((long) SLOWEST_MS * workers, manyWorkers), 1, SLOWEST_MS);
+    crowdMs = periodUpTo(Math.ceilDiv((long) SLOWEST_MS * workers, manyWorkers));
+    long worthwhileMs = SLOWEST_MS * busySlots / MANY_BUSY_SLOTS;
+    long harmlessMs = SLOWEST_MS * jobMs / SHORT_JOB_MS;
+    fleetMs = Math.max(crowdMs, periodUpTo(Math.min(worthwhileMs, harmlessMs)));
+  }
+
+  private static int periodUpTo(long ms) {
+    return Arrays.stream(PERIODS_MS).filter(period -> period <= ms).findFirst().orElse(1);
   }
 
   /** Whether the time that a slot waits for its next job matters more than sharing messages. */
@@ -66,7 +105,12 @@ public final class Linger {
 
   /** The longest that a report waits for an entry on a busy link. */
   public int reportsMs() {
-    return periodMs * beatsForReports;
+    return fleetMs * beatsForReports;
+  }
+
+  /** How long other servers' grants and results may go unheard of. It is 0 at a quiet server. */
+  public int countsMs() {
+    return fleetMs == 1 || jobsAreShort ? 0 : 2 * reportsMs();
   }
 
   /** Runs a task at a time, in one turn of the loop with all others for that time. */
@@ -80,28 +124,34 @@ public final class Linger {
     tasks.add(task);
   }
 
-  /** The first beat from a time on. */
+  /** The callers' first beat from a time on. */
   long next(long ms) {
-    return roundUp(ms, periodMs);
+    return roundUp(ms, callsMs());
+  }
+
+  private int callsMs() {
+    return Math.min(crowdMs, entriesAreSlow ? SLOWEST_MS : SLOWEST_MS / 2);
   }
 
   /** When to hand workers' messages to the front. Grants that follow from them await a beat too. */
   public long nextForWorkers(long ms) {
-    return roundUp(ms, jobsAreShort ? Math.ceilDiv(periodMs, BEATS_FOR_GRANTS) : periodMs);
+    return roundUp(ms, jobsAreShort ? Math.ceilDiv(fleetMs, BEATS_FOR_GRANTS) : fleetMs);
   }
 
   /**
    * When a command leaves, unless an earlier entry takes it along. Each kind has every so many
-   * beats, and one that finds its link quiet since the last of those takes the very next.
+   * beats, and one that finds its link quiet since the last of those takes the callers' very next.
+   * But nobody waits for a renewal.
    */
   long nextFor(Traffic traffic, long lastSentMs, long nowMs) {
     int everyMs =
         switch (traffic) {
-          case SUBMISSIONS, ACTIONS -> periodMs;
-          case GRANTS -> jobsAreShort ? periodMs : periodMs * BEATS_FOR_GRANTS;
+          case SUBMISSIONS, ACTIONS -> callsMs();
+          case GRANTS -> jobsAreShort ? fleetMs : fleetMs * BEATS_FOR_GRANTS;
           case RENEWALS, RESULTS, CHECKPOINTS, LARGE_CHECKPOINTS -> reportsMs();
         };
-    return Math.max(next(nowMs), roundUp(lastSentMs + 1, everyMs));
+    long soonestMs = traffic == Traffic.RENEWALS ? roundUp(nowMs, everyMs) : next(nowMs);
+    return Math.max(soonestMs, roundUp(lastSentMs + 1, everyMs));
   }
 
   /**
@@ -109,14 +159,17 @@ public final class Linger {
    * Each answer repeats all that those still on their way will say. See journal/nine-servers.md.
    */
   boolean hintsAreDue(long lastAskedMs, long nowMs) {
-    return periodMs < SLOWEST_MS
-        || jobsAreShort
-        || nowMs >= roundUp(lastAskedMs + 1, periodMs * BEATS_FOR_GRANTS);
+    return wantsEveryHint() || nowMs >= roundUp(lastAskedMs + 1, fleetMs * BEATS_FOR_GRANTS);
+  }
+
+  /** Whether a new job should be on the board by the time that its submission is answered. */
+  boolean wantsEveryHint() {
+    return crowdMs < SLOWEST_MS || jobsAreShort;
   }
 
   /** With a quick beat it is the wait for earlier answers that gathers commands. */
   int entriesInFlight() {
-    return 2 + periodMs * 2 / 5;
+    return 2 + crowdMs * 2 / 5;
   }
 
   private long roundUp(long ms, int everyMs) {

@@ -156,6 +156,14 @@ public final class Partitions {
     return query(partition, () -> query, this::onBeat);
   }
 
+  /** A query that leaves at once, and whose answer may be out of date. */
+  public CompletableFuture<QueryReply> peek(int partition, Query query) {
+    CompletableFuture<QueryReply> reply = new CompletableFuture<>();
+    cluster.peek(
+        partition, query.toByteString(), QUERY_TIMEOUT_MS, loop, it -> take(partition, it, reply));
+    return reply;
+  }
+
   /** Makes the query when it leaves. All such queries leave together, at most once in a beat. */
   public CompletableFuture<QueryReply> query(int partition, Supplier<Query> query) {
     return query(partition, query, this::gather);
@@ -204,13 +212,17 @@ public final class Partitions {
         loop,
         answer -> {
           queries--;
-          switch (answer) {
-            case Answer.Value(var bytes) ->
-                reply.completeAsync(() -> read(partition, bytes), Runnable::run);
-            case Answer.Refused(String why) -> reply.completeExceptionally(silent(partition, why));
-            case Answer.Unknown(String why) -> reply.completeExceptionally(silent(partition, why));
-          }
+          take(partition, answer, reply);
         });
+  }
+
+  private static void take(int partition, Answer answer, CompletableFuture<QueryReply> reply) {
+    switch (answer) {
+      case Answer.Value(var bytes) ->
+          reply.completeAsync(() -> read(partition, bytes), Runnable::run);
+      case Answer.Refused(String why) -> reply.completeExceptionally(silent(partition, why));
+      case Answer.Unknown(String why) -> reply.completeExceptionally(silent(partition, why));
+    }
   }
 
   private static QueryReply read(int partition, ByteString bytes) {
@@ -229,6 +241,7 @@ public final class Partitions {
   private void review() {
     links.forEach(PartitionBatcher::review);
     entryMs = links.stream().mapToLong(PartitionBatcher::entryMs).sum() / links.size();
+    beat.noteEntryMs(entryMs);
     if (entryMs > 0) {
       quickestMs = Math.min((double) entryMs, quickestMs + FORGOTTEN_IN_REVIEW_MS);
     }

@@ -37,6 +37,9 @@ public final class Queues {
   /** So many lanes cost little. A partition may always have them, or nothing might ever run. */
   private static final int FEW_LANES = 100;
 
+  /** While a lane has this many jobs, it matters little to a board how many. */
+  private static final int LONG_LANE = 64;
+
   private final Store store;
   private final ApplyContext now;
   private final Map<String, QueueState> queues = new LinkedHashMap<>();
@@ -55,6 +58,7 @@ public final class Queues {
 
   private long lastLane;
   private long changedAt;
+  private long newsAt;
   private long laneBytes;
 
   public Queues(Store store, ApplyContext now, Image image) {
@@ -63,6 +67,7 @@ public final class Queues {
     totals = image.getTotals().toBuilder();
     lastLane = image.getLastLane();
     changedAt = now.index;
+    newsAt = now.index;
     queueChanges.startAt(now.index);
     laneChanges.startAt(now.index);
     for (StoredQueue stored : image.getQueuesList()) {
@@ -157,6 +162,7 @@ public final class Queues {
       queueChanges.touch(name, now.index, queues.size());
     }
     if (queue.permits != null) {
+      newsAt = now.index;
       changedCapped.add(name);
     }
     return queue;
@@ -232,6 +238,9 @@ public final class Queues {
 
   public void changed(Lane lane) {
     changedAt = now.index;
+    if (lane.waiting < LONG_LANE || lane.room != Integer.MAX_VALUE) {
+      newsAt = now.index;
+    }
     if (lane.notedAt != now.index) {
       lane.notedAt = now.index;
       laneChanges.touch(lane.id, now.index, lanes.size());
@@ -250,6 +259,11 @@ public final class Queues {
 
   public boolean changedAfter(long version) {
     return changedAt > version || version > now.index;
+  }
+
+  /** Whether a change may have made work startable or ended that, and not only altered counts. */
+  public boolean hasNewsAfter(long version) {
+    return newsAt > version || version > now.index;
   }
 
   public Hints.Builder totalsHint() {
