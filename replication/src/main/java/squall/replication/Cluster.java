@@ -45,6 +45,12 @@ public interface Cluster {
     query(partition, query, timeoutMs, on, callback);
   }
 
+  /**
+   * Says whether calls now come together, every few milliseconds. Leaders here then wait a moment
+   * for the rest of each wave, which shares one entry, one round trip and one sync.
+   */
+  default void setCallsComeInWaves(boolean inWaves) {}
+
   /** Whether a position is of this history. The answer is empty if it is not. */
   default void findPosition(
       CommitPosition position, long timeoutMs, Executor on, Consumer<Answer> callback) {

@@ -422,6 +422,11 @@ public final class Node implements Cluster {
   }
 
   @Override
+  public void setCallsComeInWaves(boolean inWaves) {
+    nodeContext.callsComeInWaves = inWaves;
+  }
+
+  @Override
   public List<String> crampedDisks(int partition) {
     Report leader = roster.leaderReport(partition);
     List<String> voters =

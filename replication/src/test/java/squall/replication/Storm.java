@@ -40,6 +40,7 @@ final class Storm {
 
   private final Multiset<Box> failedReads = HashMultiset.create();
 
+  private final boolean inWaves;
   private final List<Runnable> faults = new ArrayList<>();
   private @Nullable Box lost;
   private boolean hasLostOne;
@@ -53,6 +54,7 @@ final class Storm {
     List<String> zones =
         IntStream.range(0, servers).mapToObj(i -> seed % 2 == 0 ? "" : "z" + i % 3).toList();
     cluster = new SimCluster(seed, zones, 1 + shape.nextInt(3), replicas, Tuning.TINY);
+    inWaves = seed % 3 == 0;
     world = cluster.world;
     network = world.network();
     random = world.random();
@@ -105,6 +107,7 @@ final class Storm {
   /** Callers go from server to server, and show each what they saw at the last. */
   private void carryPositions(int turn) {
     List<Box> up = cluster.running();
+    up.forEach(box -> box.node().setCallsComeInWaves(inWaves));
     if (!up.isEmpty()) {
       Node next = up.get((turn + 1) % up.size()).node();
       up.get(turn % up.size()).node().seenPositions().forEach(next::requirePosition);

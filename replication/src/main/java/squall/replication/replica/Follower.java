@@ -88,6 +88,7 @@ final class Follower {
       return;
     }
     follow(from);
+    round = Math.max(round, append.getRound());
     matched = Math.max(matched, index);
     if (index == Consensus.REJECTED) {
       reject(from, append, false);

@@ -43,6 +43,8 @@ final class FollowerProgress {
 
   private long acknowledged;
   private long round;
+  private long askedRound;
+  private long carriedRound;
   private boolean sentThisTick;
   private boolean needsSnapshot;
   private boolean afterSnapshot;
@@ -109,7 +111,16 @@ final class FollowerProgress {
     }
   }
 
-  void pump() {
+  /** Whether that check went with entries that had none ahead of them, and so is soon answered. */
+  boolean carried(long check) {
+    return carriedRound == check;
+  }
+
+  /** Sends new entries, whose acknowledgement then confirms the latest check before reads too. */
+  void pump(long latestRound) {
+    askedRound = latestRound;
+    boolean idle = acknowledged == sent;
+    long sentBefore = sent;
     if (needsSnapshot
         && snapshot == null
         && context.node.roster.prompt(server)
@@ -126,6 +137,9 @@ final class FollowerProgress {
         && sent < limit()
         && bytesInFlight() < window) {
       send(endOfBatch());
+    }
+    if (idle && sent > sentBefore) {
+      carriedRound = latestRound;
     }
   }
 
@@ -245,6 +259,7 @@ final class FollowerProgress {
             .setPreviousIndex(sent)
             .setPreviousTerm(log.termAt(sent))
             .setCommit(log.commit())
+            .setRound(askedRound)
             .setAttempt(attempt);
     TermStart previous = log.terms().at(sent);
     if (previous != null && previous.getTerm() == append.getPreviousTerm()) {

@@ -70,8 +70,9 @@ final class FollowerProgressTable {
         .orElse(Long.MAX_VALUE);
   }
 
-  void pump() {
-    feeds.values().forEach(FollowerProgress::pump);
+  /** See {@link FollowerProgress#pump}. */
+  void pump(long round) {
+    feeds.values().forEach(follower -> follower.pump(round));
   }
 
   void tick() {

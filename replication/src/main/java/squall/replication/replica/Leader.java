@@ -25,6 +25,9 @@ import squall.replication.wire.Report;
 final class Leader implements Applier.Audience {
   private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
 
+  /** The calls of one wave reach a leader within this time. */
+  private static final long WAVE_MS = 1;
+
   private final ReplicaContext context;
   private final GroupLog log;
   private final Consensus consensus;
@@ -44,6 +47,7 @@ final class Leader implements Applier.Audience {
   private boolean ready;
   private boolean opening;
   private boolean due;
+  private boolean gathering;
   private boolean closed;
   private boolean clockJumped;
 
@@ -127,7 +131,21 @@ final class Leader implements Applier.Audience {
         return;
       }
     }
+    gatherWave();
     admit(request, proposals::add);
+  }
+
+  private void gatherWave() {
+    if (context.node.callsComeInWaves && !gathering) {
+      gathering = true;
+      context.loop.schedule(
+          WAVE_MS,
+          () -> {
+            // At once, or calls that are queued would begin the next wait, and so on for ever.
+            gathering = false;
+            work();
+          });
+    }
   }
 
   private void admit(Request request, Consumer<Request> propose) {
@@ -143,7 +161,9 @@ final class Leader implements Applier.Audience {
     } else {
       propose.accept(request);
     }
-    wake();
+    if (!gathering) {
+      wake();
+    }
   }
 
   private boolean has(ByteString position) {
@@ -267,10 +287,13 @@ final class Leader implements Applier.Audience {
     boolean mayAnswer = ready && !steering.hearsAMinority() && !context.recovery.outvoted();
     if (handover.underWay()) {
       handover.advance(proposals.allAnswered());
-    } else if (mayAnswer) {
+    } else if (mayAnswer && !gathering) {
       proposals.append();
     }
-    followers.pump();
+    if (mayAnswer && !gathering) {
+      reads.beginCheck();
+    }
+    followers.pump(reads.round());
     if (mayAnswer) {
       reads.advance();
     }

@@ -42,6 +42,9 @@ public final class NodeContext {
   public final AtomicBoolean stopping = new AtomicBoolean();
   public final SnapshotRoom snapshotRoom;
 
+  /** See {@link squall.replication.Cluster#setCallsComeInWaves}. */
+  public volatile boolean callsComeInWaves;
+
   /** The groups of which a copy is wanted that seems not to fit. It is replaced whole. */
   public volatile BitSet sizesInQuestion = new BitSet();
 

@@ -10,13 +10,17 @@ import squall.replication.ReplicatedStateMachine;
 /**
  * A leader's queries. Those that arrive together share one check, begun after they arrived, that a
  * majority still follows this term. The machine then holds every command ever answered, since a
- * leader answers only what it has applied. The check waits for no disk and no entries.
+ * leader answers only what it has applied. The check waits for no disk and no entries, except
+ * that it rides on the entry of its wave, if there is one, for a few milliseconds at most.
  *
  * <p>A query that a voter passed on in this term has that voter's word already. Where those two are
  * a majority, it needs no check. Nor does a peek.
  */
 final class ReadIndexQueue {
   private static final int MAX_WAITING = 100_000;
+
+  /** An entry that takes longer is held up by a disk or a queue, which a check can pass. */
+  private static final long RIDE_MS = 4;
 
   private record Read(Runnable confirmed, Runnable deposed) {}
 
@@ -27,6 +31,10 @@ final class ReadIndexQueue {
   private List<Read> checking = List.of();
   private List<Read> witnessed = new ArrayList<>();
   private long round;
+  private long begunMs;
+
+  /** The voters that have not been asked for this round by a message of its own. */
+  private final List<FollowerProgress> unasked = new ArrayList<>();
 
   ReadIndexQueue(
       ReplicaContext context, FollowerProgressTable followers, ReplicatedStateMachine machine) {
@@ -50,6 +58,24 @@ final class ReadIndexQueue {
     waiting.add(new Read(() -> done.accept(true), () -> done.accept(false)));
   }
 
+  /** Begins a check for the queries that wait, unless one is under way. */
+  void beginCheck() {
+    runIfConfirmed();
+    if (checking.isEmpty() && !waiting.isEmpty()) {
+      checking = waiting;
+      waiting = new ArrayList<>();
+      round++;
+      begunMs = context.loop.nowMs();
+      unasked.clear();
+      unasked.addAll(followers.voters());
+    }
+  }
+
+  /** The latest check. Any message that is made from now on may ask for it. */
+  long round() {
+    return round;
+  }
+
   void advance() {
     if (!witnessed.isEmpty()) {
       List<Read> confirmed = witnessed;
@@ -57,18 +83,18 @@ final class ReadIndexQueue {
       confirmed.forEach(read -> read.confirmed().run());
     }
     runIfConfirmed();
-    if (checking.isEmpty() && !waiting.isEmpty()) {
-      checking = waiting;
-      waiting = new ArrayList<>();
-      round++;
-      askForConfirmation();
-      runIfConfirmed();
+    if (!checking.isEmpty()) {
+      boolean mayRide = context.node.callsComeInWaves && context.loop.nowMs() - begunMs < RIDE_MS;
+      List<FollowerProgress> due =
+          unasked.stream().filter(voter -> !(mayRide && voter.carried(round))).toList();
+      unasked.removeAll(due);
+      ask(due);
     }
   }
 
   void tick() {
     if (!checking.isEmpty()) {
-      askForConfirmation();
+      ask(followers.voters());
     }
   }
 
@@ -86,10 +112,8 @@ final class ReadIndexQueue {
             == 1;
   }
 
-  private void askForConfirmation() {
-    followers.voters().stream()
-        .filter(progress -> progress.round() < round)
-        .forEach(f -> f.confirm(round));
+  private void ask(List<FollowerProgress> voters) {
+    voters.stream().filter(voter -> voter.round() < round).forEach(voter -> voter.confirm(round));
   }
 
   private void runIfConfirmed() {

@@ -129,6 +129,11 @@ public final class Linger {
     return roundUp(ms, callsMs());
   }
 
+  /** Whether the callers' beat is so slow that a leader may wait a moment for all of one. */
+  boolean callsComeInWaves() {
+    return callsMs() >= SLOWEST_MS / 2;
+  }
+
   private int callsMs() {
     return Math.min(crowdMs, entriesAreSlow ? SLOWEST_MS : SLOWEST_MS / 2);
   }

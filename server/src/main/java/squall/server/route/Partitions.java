@@ -242,6 +242,7 @@ public final class Partitions {
     links.forEach(PartitionBatcher::review);
     entryMs = links.stream().mapToLong(PartitionBatcher::entryMs).sum() / links.size();
     beat.noteEntryMs(entryMs);
+    cluster.setCallsComeInWaves(beat.callsComeInWaves());
     if (entryMs > 0) {
       quickestMs = Math.min((double) entryMs, quickestMs + FORGOTTEN_IN_REVIEW_MS);
     }
