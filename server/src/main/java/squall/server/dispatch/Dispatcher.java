@@ -255,6 +255,7 @@ public final class Dispatcher {
 
   private boolean hasRoom() {
     int parts = partitions.entryMs() > SLOW_ENTRY_MS ? PARTS_WHILE_SLOW : 1;
+    parts = squall.server.call.Cold.GRANTS > 0 && squall.server.call.Cold.isLate() ? squall.server.call.Cold.GRANTS : parts;
     return jobsInFlight * parts < maxJobsInFlight && bytesInFlight < maxBytesInFlight;
   }
 

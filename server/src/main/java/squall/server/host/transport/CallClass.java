@@ -6,7 +6,7 @@ enum CallClass {
   WORKER("workers' calls", 0, 0, 512, 512, 1, 2_000),
   /** An admin's calls about servers and tokens. No other role can take their memory. */
   ADMINISTRATION("administration", 1, 3, 96, 96, 1, 4_000),
-  CHANGE("submissions and actions", 1, 1, 96, 384, 120, 4_000),
+  CHANGE("submissions and actions", 1, 1, squall.server.call.Cold.WINDOW, Math.max(384, squall.server.call.Cold.WINDOW), 120, 4_000),
   READ("reads", 2, 2, 32, 1_024, 60, 750),
   /** Apart from other reads, so that pollers cannot crowd out those who wait for results. */
   FOLLOW("followers", 2, 2, 32, 256, 60, 3_000),

@@ -122,6 +122,11 @@ final class CallQueue {
   void add(IncomingCall call) {
     call.queuedMs = nowMs();
     Flow flow = flowOf(call.connection);
+    if (squall.server.call.Cold.LARGE && callClass == CallClass.CHANGE && call instanceof SingleCall single && single.isLarge() && call.connection.changesInProgress < 4 && flow.calls.isEmpty()) {
+      waiting++;
+      loop.thread.execute(() -> begin(call, nowMs()));
+      return;
+    }
     if (callClass == CallClass.CHANGE && call.connection.changesInProgress >= CHANGES_OF_A_FLOOD) {
       flow.crowdedMs = call.queuedMs;
     }
@@ -247,6 +252,7 @@ final class CallQueue {
         while (hasWaited(flow.calls, FRESH_MS, nowMs)) {
           late.add(flow.calls.remove());
           lateMs = nowMs;
+          if (callClass == CallClass.CHANGE) {squall.server.call.Cold.late();}
         }
       }
       while (hasWaited(flow.calls, callClass.longestWaitMs, nowMs)) {
@@ -257,6 +263,7 @@ final class CallQueue {
         }
       }
     }
+    if (callClass == CallClass.CHANGE && !late.isEmpty()) {squall.server.call.Cold.late();}
     refuseOverdue(nowMs);
     flows.removeIf(flow -> flow.calls.isEmpty());
     heavyFlows.removeIf(flow -> flow.calls.isEmpty());

@@ -69,7 +69,7 @@ final class HandshakeLine {
   /** A loop has just taken one, so it is sent as many as there are places for. */
   void done(long tookNanos) {
     onTheirWay--;
-    var _ = thread.schedule(this::rested, restNanos(tookNanos), NANOSECONDS);
+    var _ = thread.schedule(this::rested, rest == 0 && squall.server.call.Cold.isLate() ? squall.server.call.Cold.PACE_MS * 1_000_000L : restNanos(tookNanos), NANOSECONDS);
     advanceTo(Integer.MAX_VALUE);
   }
 

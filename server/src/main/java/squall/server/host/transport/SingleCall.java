@@ -66,6 +66,11 @@ final class SingleCall extends IncomingCall {
     }
   }
 
+  boolean isLarge() {
+    byte[] bytes = request;
+    return bytes != null && bytes.length >= Unpackers.LARGE_BYTES;
+  }
+
   @Override
   public void halfClose() {
     if (!received) {
