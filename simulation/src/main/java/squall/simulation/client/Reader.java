@@ -62,7 +62,9 @@ public final class Reader {
             check(before, reply.value(), stage.audit().truth().counts(id));
             furthest.merge(id, reply.value(), (a, b) -> ended(a) > ended(b) ? a : b);
           } else {
-            stage.trace().require(reply.isInDoubt(), Check.SAVED, "Sweep %s got %s", id, reply);
+            // Any read may be refused under overload. The wire checks that a hint comes with that.
+            boolean mayRepeat = reply.isInDoubt() || reply.isOverloaded();
+            stage.trace().require(mayRepeat, Check.SAVED, "Sweep %s got %s", id, reply);
           }
         });
   }
