@@ -107,15 +107,15 @@ final class CrowdsTest {
   }
 
   @Test
-  void newMachinesSpendOnlyHalfASecondOnEachServerOfALostZone() {
-    Lab lab = new Lab(Setup.standard(1).withServers(6));
-    lab.submit(100, ENDLESS);
-    lab.servers().subList(4, 6).forEach(server -> server.host().pause());
+  void everyNewMachineHasWorkWithinASecondThoughAZoneOfThreeServersIsSilent() {
+    Lab lab = new Lab(Setup.standard(1).withServers(9));
+    lab.submit(300, ENDLESS);
+    List.of(2, 5, 8).forEach(server -> lab.servers().get(server).host().pause());
     lab.sim.runFor(5_000);
 
-    var _ = lab.workers(100, 1);
+    var _ = lab.workers(300, 1);
 
-    assertThat(lab.msUntil(() -> lab.truth.running() == 100)).isBetween(1_000L, 1_500L);
+    assertThat(lab.msUntil(() -> lab.truth.running() == 300)).isLessThan(1_000);
   }
 
   private static int workersAt(SimServer server) {

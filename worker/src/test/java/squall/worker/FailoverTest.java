@@ -1,13 +1,11 @@
 package squall.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.api.Outcome.OUTCOME_SUCCEEDED;
 
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -92,9 +90,7 @@ class FailoverTest {
     assertThat(machines).allMatch(machine -> machine.running() == 1);
   }
 
-  /** See journal/nine-servers.md. */
   @Test
-  @Tag("known-issue")
   void everyNewMachineHasWorkWithinASecondThoughTwoServersAreSilent() {
     cluster.health[0] = Health.FROZEN;
     cluster.health[1] = Health.FROZEN;
@@ -103,11 +99,26 @@ class FailoverTest {
         IntStream.range(0, 30).mapToObj(_ -> new FakeMachine(cluster, 1)).toList();
     time.advance(1_000);
 
-    assertThatThrownBy(
-            () -> assertThat(machines).as("with work").allMatch(machine -> machine.running() == 1))
-        .hasMessageContaining("with work");
-    time.advance(5_000);
     assertThat(machines).allMatch(machine -> machine.running() == 1);
+    assertThat(cluster.sessions.stream().filter(it -> it.open))
+        .hasSize(30)
+        .allMatch(it -> it.server == 2);
+  }
+
+  @Test
+  void aNewMachineKeepsItsFirstServerIfThatIsOnlyFarAway() {
+    FakeJob job = cluster.submit(HOUR);
+    FakeMachine machine = new FakeMachine(cluster, 1);
+    time.advance(1);
+    FakeServers.Session first = machine.session();
+    first.replyDelayMs = 380;
+    cluster.health[(first.server + 1) % FakeServers.SERVERS] = Health.FROZEN;
+    cluster.health[(first.server + 2) % FakeServers.SERVERS] = Health.FROZEN;
+    time.advance(1_000);
+
+    assertThat(machine.running()).isOne();
+    assertThat(job.outcomes()).isEmpty();
+    assertThat(cluster.sessions.stream().filter(it -> it.open)).containsExactly(first);
   }
 
   @Test

@@ -2,6 +2,7 @@ package squall.rig.fleet;
 
 import io.grpc.Status;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +27,7 @@ final class TappedLink implements ServerTransport {
   private final WorkerTap tap;
   private final ArrayDeque<Runnable> outbound = new ArrayDeque<>(0);
   private final ArrayDeque<Runnable> inbound = new ArrayDeque<>(0);
-  private @Nullable Line connected;
+  private final List<Line> connected = new ArrayList<>(1);
   private boolean healingPlanned;
   private boolean passesIn = true;
 
@@ -60,11 +61,9 @@ final class TappedLink implements ServerTransport {
     passesIn = false;
   }
 
-  /** Closes the stream that is open, whatever the worker thinks. */
+  /** Closes the streams that are open, whatever the worker thinks. */
   void hangUp() {
-    if (connected != null) {
-      connected.closeWire();
-    }
+    List.copyOf(connected).forEach(Line::closeWire);
   }
 
   private static Granted.@Nullable Builder describe(Lease lease, Slowdown slowdown) {
@@ -142,7 +141,7 @@ final class TappedLink implements ServerTransport {
     void open(String server) {
       if (!closed) {
         wire = transport.open(server, this);
-        connected = this;
+        connected.add(this);
       }
     }
 
@@ -155,6 +154,7 @@ final class TappedLink implements ServerTransport {
       if (wire != null) {
         wire.close();
         wire = null;
+        connected.remove(this);
       }
     }
 

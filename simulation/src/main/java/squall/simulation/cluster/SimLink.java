@@ -213,6 +213,7 @@ public final class SimLink implements ServerTransport {
     private void hear(ServerMessage message, List<String> urls) {
       if (!closed) {
         listed = urls;
+        current = this;
         tap.received(message, stage.nowMs());
         countModes(message);
         listener.onMessage(message);

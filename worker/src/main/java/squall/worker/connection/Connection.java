@@ -15,14 +15,9 @@ import squall.worker.Scheduler;
  * the lease in patience and a sixth in backoff, which leaves time to get past a second one.
  */
 public final class Connection {
+  static final String NO_ANSWER = "it does not answer.";
+
   private static final long PATIENCE_MS = 4_000;
-
-  /**
-   * A new machine that has picked a silent server must still have work within a second. From
-   * another region, the next server takes 400 ms of that.
-   */
-  private static final long FIRST_PATIENCE_MS = 500;
-
   private static final long BACKOFF_MS = 2_000;
   private static final long FIRST_BACKOFF_MS = 20;
 
@@ -104,6 +99,9 @@ public final class Connection {
 
   /** Stops listening and trying, without telling the server. */
   public void abandon() {
+    if (session != null && session.stream instanceof FirstContact tries) {
+      tries.abandon();
+    }
     session = null;
     moving = false;
     silence.clear();
@@ -156,10 +154,6 @@ public final class Connection {
     if (owner.holdsLeases()) {
       return Math.min(PATIENCE_MS, leaseMs / 4);
     }
-    // A lost zone silences a third of the servers.
-    if (!everHeard && 3 * failures < servers.count() && servers.count() > 1) {
-      return FIRST_PATIENCE_MS;
-    }
     // With nothing at stake, outwait a handshake on a machine that is starved of CPU.
     return PATIENCE_MS << Math.min(3, failures / servers.count());
   }
@@ -199,7 +193,7 @@ public final class Connection {
       silence.setIn(patienceMs());
     } else {
       boolean wasInStep = failures == 0 && owner.unhurriedMs() > 0;
-      fail("it does not answer.");
+      fail(NO_ANSWER);
       if (wasInStep) {
         // Each worker found out by its own renewal, so they are already spread over a period.
         reopening.setIn(0);
@@ -208,10 +202,14 @@ public final class Connection {
   }
 
   private void fail(String why) {
-    if (failures < servers.count()) {
-      observer.onNote("Cannot use " + server + ": " + why);
-    }
+    noteFailure(server, why);
     reconnect();
+  }
+
+  private void noteFailure(String url, String why) {
+    if (failures < servers.count()) {
+      observer.onNote("Cannot use " + url + ": " + why);
+    }
   }
 
   private void reconnect() {
@@ -258,14 +256,45 @@ public final class Connection {
     };
   }
 
+  private static String reason(Status status) {
+    return status.getDescription() == null ? "the stream ended" : status.getDescription();
+  }
+
+  private static String reasonAndCause(Status status) {
+    Throwable cause = status.getCause();
+    return reason(status) + (cause == null ? "" : " (" + cause.getMessage() + ")");
+  }
+
   /** One stream. Once replaced it ignores what it hears. */
-  private final class Session implements ServerTransport.Listener {
+  private final class Session implements FirstContact.Owner {
     private final ServerTransport.Stream stream;
     private boolean heard;
     private boolean servedWell;
 
     Session(String server) {
-      stream = transport.open(server, this);
+      stream =
+          !everHeard && failures < servers.count() - 1
+              ? new FirstContact(scheduler, transport, server, this)
+              : transport.open(server, this);
+    }
+
+    @Override
+    public @Nullable String anotherServer() {
+      return servers.pickUntried();
+    }
+
+    @Override
+    public void onServer(String url) {
+      server = url;
+    }
+
+    @Override
+    public void onPassedOver(String url, Status why) {
+      noteFailure(url, reasonAndCause(why));
+      failures++;
+      if (isRefusal(why)) {
+        onRefusal(reason(why));
+      }
     }
 
     @Override
@@ -295,11 +324,10 @@ public final class Connection {
       if (!equals(session)) {
         return;
       }
-      String why = status.getDescription() == null ? "the stream ended" : status.getDescription();
-      fail(status.getCause() == null ? why : why + " (" + status.getCause().getMessage() + ")");
+      fail(reasonAndCause(status));
       // A doubtful address may be another cluster's.
       if (isRefusal(status) && !servers.isDoubtful(server)) {
-        onRefusal(why);
+        onRefusal(reason(status));
       }
     }
   }

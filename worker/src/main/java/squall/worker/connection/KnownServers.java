@@ -83,6 +83,15 @@ final class KnownServers {
       spareDue = false;
       return untriedSpares.removeFirst();
     }
+    return takeUntried();
+  }
+
+  /** One more of this round's usual servers, or null if all have been tried. */
+  @Nullable String pickUntried() {
+    return untried.isEmpty() ? null : takeUntried();
+  }
+
+  private String takeUntried() {
     return untried.remove(random.nextInt(untried.size()));
   }
 

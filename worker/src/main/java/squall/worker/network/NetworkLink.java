@@ -6,14 +6,15 @@ import io.grpc.ClientCall;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
+import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import squall.api.Files;
 import squall.api.JobRequest;
 import squall.api.JobsGrpc;
@@ -29,7 +30,7 @@ import squall.worker.connection.ServerTransport;
 
 /**
  * One worker's link over real sockets. Each stream has a connection of its own, and the worker's
- * few other calls borrow the newest, so it never holds more than one.
+ * few other calls borrow the newest that is open.
  */
 public final class NetworkLink implements ServerTransport {
 
@@ -48,7 +49,7 @@ public final class NetworkLink implements ServerTransport {
   private final List<ServerUrl> servers;
   private final Lender lender;
   private final Executor scheduler;
-  private volatile @Nullable FrameChannel newest;
+  private final Deque<FrameChannel> open = new ConcurrentLinkedDeque<>();
 
   /** Listeners and answers run on {@code scheduler}. */
   public NetworkLink(Channels channels, Executor scheduler) {
@@ -75,7 +76,7 @@ public final class NetworkLink implements ServerTransport {
   @Override
   public Stream open(String url, Listener listener) {
     FrameChannel channel = lender.open(ServerUrl.parse(url), listener.holdsLeases());
-    newest = channel;
+    open.add(channel);
     ClientCall<WorkerMessage, ServerMessage> call =
         channel.newCall(LeasesGrpc.getWorkMethod(), CallOptions.DEFAULT);
     call.start(
@@ -102,6 +103,7 @@ public final class NetworkLink implements ServerTransport {
       @Override
       public void close() {
         call.cancel("The worker has moved on.", null);
+        open.remove(channel);
         lender.done(channel);
       }
     };
@@ -124,7 +126,7 @@ public final class NetworkLink implements ServerTransport {
 
   /** The same, with no wait. Any thread may call this. */
   public <Q, R> void ask(MethodDescriptor<Q, R> method, Q request, CompletableFuture<R> reply) {
-    FrameChannel channel = newest;
+    FrameChannel channel = open.peekLast();
     if (channel == null) {
       reply.completeExceptionally(
           new SquallException(Status.Code.UNAVAILABLE, "no server answers"));
