@@ -4,6 +4,7 @@ import os
 import shutil
 import signal
 import sys
+from contextlib import suppress
 
 from driver.processes import Process
 from driver.waiting import eventually, until
@@ -18,6 +19,12 @@ options = f"fd={device},rootmode=40000,user_id=0,group_id=0".encode()
 assert ctypes.CDLL(None).mount(b"hung", sys.argv[1].encode(), b"fuse", 0, options) == 0
 os.execvp(sys.argv[2], sys.argv[2:])
 """
+
+
+def copy_unless_gone(source: str, target: str) -> None:
+    """A running server writes to its store under names that it then renames."""
+    with suppress(FileNotFoundError):
+        shutil.copy2(source, target)
 
 
 class StoreTest(WorkerTest):
@@ -97,7 +104,7 @@ class StoreTest(WorkerTest):
         until(lambda: self.one.state(job) == "queued", 120, "the job is handed back")
 
         copy = self.host.new_path("copy")
-        shutil.copytree(self.store, copy)
+        shutil.copytree(self.store, copy, copy_function=copy_unless_gone)
         self.one.squall("store", "set", copy.as_uri())
         self.one.squall("store", "set", copy.as_uri(), "--only")
 
@@ -197,7 +204,7 @@ class StoreTest(WorkerTest):
     def test_a_job_waits_while_only_half_a_copy_of_its_input_is_there(self) -> None:
         job = self.script("cat in", self.input)
         copy, away = self.host.new_path("copy"), self.host.new_path("away")
-        shutil.copytree(self.store, copy)
+        shutil.copytree(self.store, copy, copy_function=copy_unless_gone)
         os.truncate(next(copy.glob("*/inputs/*/*")), 3)
         self.one.squall("store", "set", copy.as_uri())
         self.store.rename(away)

@@ -130,15 +130,15 @@ class FullDiskTest(RefusalCase):
             while shutil.disk_usage(disk).free > leaving:
                 ballast.write(bytes(MIB))
 
-    def push(self, seconds: float) -> set[int]:
+    def push(self, seconds: float, least_jobs: int = 1) -> set[int]:
         until, first = time.monotonic() + seconds, len(self.calls)
-        while time.monotonic() < until:
+        while time.monotonic() < until or len(self.calls) - first < least_jobs:
             self.calls.append(self.user.call("/v1/jobs", submission(f"{len(self.calls)}", 1, 8000)))
             time.sleep(0.02)
         return {call.status for call in self.calls[first:]}
 
     def test_it_refuses_with_a_hint_and_resumes_when_space_returns(self) -> None:
-        self.assertEqual({200}, self.push(2))
+        self.assertEqual({200}, self.push(2, least_jobs=10))
         leases = self.take(10)
         for disk in self.cluster.disks:
             self.fill(disk, leaving=40 * MIB)
