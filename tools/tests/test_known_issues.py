@@ -8,7 +8,7 @@ PROJECT = Path(__file__).resolve().parents[2]
 README = PROJECT / "README.md"
 LIMITS = PROJECT / "docs/limits.md"
 
-TABLE = re.compile(r"^\|---.*\n((?:\|.*\n)+)", re.MULTILINE)
+ITEM = re.compile(r"^- .*", re.MULTILINE)
 LINK = re.compile(r'\]\((\S+) "(\w+)"\)')
 MARKS = {
     "*/src/test/java/**/*.java": re.compile(r'@Tag\("known-issue"\).*?void (\w+)', re.DOTALL),
@@ -32,8 +32,7 @@ def links_by_row() -> dict[str, set[Test]]:
     section, *_ = rest.split("\n## ")
     return {
         row: {(PROJECT / path, name) for path, name in LINK.findall(row)}
-        for table in TABLE.findall(section)
-        for row in table.splitlines()
+        for row in ITEM.findall(section)
     }
 
 
@@ -51,7 +50,7 @@ class KnownIssuesTest(unittest.TestCase):
     def test_each_limit_links_to_a_test_that_passes(self) -> None:
         marked = expected_to_fail()
         untested = []
-        for limit in re.findall(r"^- .*", LIMITS.read_text("utf-8"), re.MULTILINE):
+        for limit in ITEM.findall(LIMITS.read_text("utf-8")):
             ((path, name),) = LINK.findall(limit)
             source = (LIMITS.parent / path).resolve()
             if f" {name}(" not in source.read_text("utf-8") or (source, name) in marked:

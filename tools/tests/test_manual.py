@@ -103,6 +103,29 @@ class PagesTest(InAFolder):
             **self.address,
         )
 
+    def test_a_release_gate_passes_only_once_its_failures_are_dealt_with(self) -> None:
+        (self.folder / "tests.csv").write_text("test\nboot\nusb\nflaky\n")
+        (self.folder / "firmware.bin").write_text("4.1")
+        script = self.folder / "run.sh"
+        flaky = f'[ "$1" != flaky ] || ! mkdir {self.folder}/failed-once'
+        script.write_text(f'#!/bin/sh\ngrep -q 4.1 fw && [ "$1" != usb ] && {{ {flaky}; }}\n')
+        script.chmod(0o755)
+        (self.folder / "step.sh").write_text(examples("release-gate.md", "The step"))
+
+        printed = self.shell(
+            "token=$(squall token create release-ci --role user --queue-prefix release)",
+            'step() { SQUALL_TOKEN=$token BUILD=7 sh step.sh >log 2>&1; echo "step $?"; }',
+            "step || true",
+            "sweep=$(squall list --queue release --json | jq -r '.sweeps[0].id')",
+            examples("release-gate.md", "When tests fail"),
+            "step || true",
+            "echo 4.2 > firmware.bin; step || true",
+            **self.address,
+        )
+
+        self.assertEqual(re.findall(r"^step (\d+)", printed, re.MULTILINE), ["1", "0", "2"])
+        self.assertIn("Known bug 4711", (self.folder / "report.xml").read_text())
+
     def test_a_build_its_tests_and_their_merge(self) -> None:
         (self.folder / "rtl").mkdir()
         (self.folder / "rtl/build.sh").write_text(
@@ -137,6 +160,22 @@ class PagesTest(InAFolder):
             job_id = client.submit(job)
             self.assertTrue(client.wait(job_id, timeout_s=120).all_succeeded)
             self.assertEqual(client.logs(job_id), "kept\n")
+
+
+class LinksTest(unittest.TestCase):
+    def test_each_link_leads_to_a_file_and_to_a_heading_there(self) -> None:
+        broken = []
+        for page in [*PROJECT.glob("*.md"), *PROJECT.glob("[a-z]*/*.md")]:
+            prose = re.sub(r"`[^`\n]*`", "", page.read_text())
+            for path, anchor in re.findall(r"\]\((?!https?:)([^\s#)]*)#?([^\s)]*)", prose):
+                target = page.parent / path if path else page
+                if not target.exists() or (anchor and anchor not in self.anchors(target)):
+                    broken.append(f"{page.relative_to(PROJECT)}: {path}#{anchor}")
+        self.assertEqual(broken, [], "\n".join(broken))
+
+    def anchors(self, page: Path) -> set[str]:
+        headings = re.findall(r"^#+ (.*)", page.read_text(), re.MULTILINE)
+        return {re.sub(r"[^\w -]", "", text.lower()).replace(" ", "-") for text in headings}
 
 
 class AdviceTest(unittest.TestCase):

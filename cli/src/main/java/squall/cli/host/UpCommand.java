@@ -191,6 +191,7 @@ final class UpCommand implements Callable<Integer> {
         Squall is up: %s and %s with %s.
           Servers  %s
           Folder   %s
+          Watch    %s in a browser, with the token in %s
           Try      squall submit%s --wait -- echo hello
           Stop     squall down%s\
         """
@@ -201,6 +202,8 @@ final class UpCommand implements Callable<Integer> {
                     cluster.workers().stream().mapToInt(LocalCluster.Worker::slots).sum(), "slot"),
                 cluster.urls(),
                 dir,
+                cluster.servers().getFirst().url(),
+                dir.resolve("admin.token"),
                 dirFlag("--cluster", dir),
                 dirFlag("--dir", dir)));
   }

@@ -47,7 +47,9 @@ class UpDownTest {
       assertThat(
               Launcher.run(home, "up", "--dir=" + dir, "--server-count=1", "--workers=0", port)
                   .err())
-          .contains("jobs cannot see into", "Squall is up");
+          .contains(
+              "jobs cannot see into", "Squall is up", "token in " + dir.resolve("admin.token"));
+      assertThat(dir.resolve("admin.token")).isNotEmptyFile();
     } finally {
       Launcher.run("down", "--dir=" + dir);
     }
