@@ -353,6 +353,24 @@ test("a token is offered only what it may do", async () => {
   assert.equal(await button("Cancel…").count(), 0);
 });
 
+test("a token that is held to its own jobs is offered nothing else", async () => {
+  const foreign = cluster.submit("true", "--queue=shared", "--array=1-3", UNFIT);
+  const ana = cluster.squall("token", "create", "ana", "--own-only");
+  const own = cluster.submit("true", "--queue=shared", "--array=1-2", UNFIT, `--token=${ana}`);
+
+  await signIn(own, ana);
+  await button("Cancel…").waitFor();
+  assert.equal(await button("Waive…").count(), 0);
+  await page.goto(`/#/${foreign}`);
+  await sees(page.locator("main"), `${foreign} · submitted`);
+  assert.equal(await button("Cancel…").count(), 0);
+
+  await page.goto("/#/list/jobs?queue=shared");
+  await begin("Hold", "2 jobs");
+  await finish("Hold", "Held 2 jobs.");
+  assert.equal(status(foreign).held ?? 0, 0);
+});
+
 test("a token that is revoked while its dialog is open changes nothing", async () => {
   const sweep = cluster.submit("true", "--array=1-2", UNFIT);
   await onDuty(sweep);

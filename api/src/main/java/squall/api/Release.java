@@ -6,7 +6,7 @@ public final class Release {
   public static final String VERSION = "0.5.0";
 
   /** As in {@link ClusterStatus#getApiLevel}. */
-  public static final int API_LEVEL = 3;
+  public static final int API_LEVEL = 4;
 
   private Release() {}
 }

@@ -15,7 +15,8 @@ public final class Roles {
           Role.ROLE_JOIN);
 
   /** What a user's token may be given beyond its role. */
-  public static final List<Right> RIGHTS = List.of(Right.RIGHT_EXEC);
+  public static final List<Right> RIGHTS =
+      List.of(Right.RIGHT_WAIVE, Right.RIGHT_DELETE, Right.RIGHT_EXEC);
 
   private Roles() {}
 

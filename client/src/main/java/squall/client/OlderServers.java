@@ -5,6 +5,7 @@ import java.util.Optional;
 import squall.api.ActRequest;
 import squall.api.ClusterStatus;
 import squall.api.RerunRequest;
+import squall.api.Token;
 
 /**
  * A server passes over fields that it does not know, and carries out the rest of the request. This
@@ -14,6 +15,10 @@ import squall.api.RerunRequest;
  */
 record OlderServers(int level, String harm) {
   static Optional<OlderServers> harmTo(Object request) {
+    if (request instanceof Token token && (token.getOwnOnly() || token.getValidForMs() != 0)) {
+      return Optional.of(
+          new OlderServers(4, "make a token that never expires, for anybody's jobs"));
+    }
     if (request instanceof ActRequest act && act.hasExported()) {
       return Optional.of(new OlderServers(2, "delete reruns and waivers that the export lacks"));
     }

@@ -5,9 +5,9 @@ import { confirmation } from "./confirmation.js";
 import { element, link } from "./dom.js";
 import { count, counted, number } from "./format.js";
 import { plain } from "./terminal.js";
-import { mayActOn } from "./viewer.js";
+import { isHeldToOwnJobs, mayActOn } from "./viewer.js";
 
-/** @import { Action, Counts, Job, Numeric, Preview, Queues, Reach, Selector, Sweep } from "./types.js" */
+/** @import { Action, Counts, Job, Numeric, Origin, Preview, Queues, Reach, Selector, Sweep } from "./types.js" */
 
 /**
  * Has the servers count what an action would change. Its request can then change nothing else.
@@ -102,7 +102,7 @@ const ACTIONS = [
     async look(selector, queue) {
       const effect =
         "Queued jobs will not start. Running ones go on, and are held if they come back.";
-      if (isWholeQueue(selector)) {
+      if (isWholeQueue(selector) && !isHeldToOwnJobs(queue)) {
         /** @type {Counts} */
         const { queued } = await call("query/count", selector);
         return {
@@ -130,7 +130,7 @@ const ACTIONS = [
         const reach = await preview("VERB_RELEASE", selector);
         return { ...reach, effect: [effect, ...(await unfinishedReruns(selector))] };
       }
-      if (!isWholeQueue(selector)) {
+      if (!isWholeQueue(selector) || isHeldToOwnJobs(queue)) {
         return {
           jobs: 0,
           effect: [`The whole queue ${queue} is held. Release that instead.`],
@@ -206,6 +206,7 @@ const ACTIONS = [
   },
   {
     name: "Waive",
+    right: "RIGHT_WAIVE",
     select: (selector) => selector,
     needsReason: true,
     async look(selector) {
@@ -238,15 +239,16 @@ export function actionBar() {
     element: bar,
 
     /**
-     * @param {string | undefined} queue The one that the jobs are in.
+     * @param {Origin} jobs
      * @param {Selector[]} selectors Each action takes the first that it can.
      */
-    offer(queue, ...selectors) {
-      bar.hidden = !queue || !mayActOn(queue);
+    offer(jobs, ...selectors) {
+      const queue = jobs.queue ?? "";
+      bar.hidden = !ACTIONS.some(({ right }) => mayActOn(jobs, right));
       for (const [action, button] of buttons) {
-        const selector = selectors.map(action.select).find(Boolean);
+        const selector = mayActOn(jobs, action.right) && selectors.map(action.select).find(Boolean);
         button.hidden = !selector;
-        button.onclick = selector ? () => confirmation(action, selector, queue ?? "", bar) : null;
+        button.onclick = selector ? () => confirmation(action, selector, queue, bar) : null;
       }
     },
   };

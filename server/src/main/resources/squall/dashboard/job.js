@@ -67,7 +67,7 @@ export function jobPage(id) {
     const why = word(job.state) === "queued" ? await call(`${path}/explain`) : {};
     fill(summary, ...describe(job, why.text ?? job.cancelReason ?? "", await runThatCounts(job)));
     files.show(job);
-    actions.offer(job.spec?.queue, { id });
+    actions.offer({ queue: job.spec?.queue, submitter: job.submittedBy }, { id });
     /** @type {{ output?: string, live?: boolean }} */
     const logs = (await Promise.all([call(`${path}/logs`), cases.show(job)]))[0];
     const isSilent = word(job.state) === "running" && !logs.live;

@@ -52,11 +52,9 @@ export function jobsPage(choices) {
       return [reply.jobs, reply.nextPageToken];
     });
     fill(found, jobTable(items, next ? "None so far." : "No job matches."), pager(choices, next));
+    const sweep = { queue: items[0]?.spec?.queue, submitter: items[0]?.submittedBy };
     // No action can leave out a queue's sweeps, as this list may.
-    actions.offer(
-      request.outsideSweeps ? "" : id ? items[0]?.spec?.queue : choices.queue,
-      selector,
-    );
+    actions.offer(request.outsideSweeps ? {} : id ? sweep : { queue: choices.queue }, selector);
     if (id) {
       fill(counts, tally(await call("query/count", selector)));
     }

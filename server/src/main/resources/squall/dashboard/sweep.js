@@ -54,7 +54,11 @@ export function sweepPage(id, choices) {
           fill(usage, usageTable(sweep), slowest(sweep));
           failures.count(sweep);
           stragglers.follow(sweep);
-          actions.offer(sweep.job?.queue, { id, withReruns: Boolean(sweep.withReruns) }, { id });
+          actions.offer(
+            { queue: sweep.job?.queue, submitter: sweep.submittedBy },
+            { id, withReruns: Boolean(sweep.withReruns) },
+            { id },
+          );
           onDescribed(undefined);
         },
       ],

@@ -218,8 +218,17 @@ export interface Cluster extends Numbers<"nowMs"> {
 }
 
 export interface Token {
+  name?: string;
   role?: string;
   queuePrefix?: string;
+  ownOnly?: boolean;
+  may?: string[];
+}
+
+/** Where some jobs are, and who submitted them. A whole queue has no submitter. */
+export interface Origin {
+  queue?: string | undefined;
+  submitter?: string | undefined;
 }
 
 export interface Selector {
@@ -251,6 +260,8 @@ export interface Action {
   select: (selector: Selector) => Selector | undefined;
   look: (selector: Selector, queue: string) => Promise<Reach>;
   needsReason?: boolean;
+  /** The right that it takes, if any. */
+  right?: string;
   /** A flag of its request that the viewer may set. */
   option?: { field: string; label: string };
   /** Takes the number of jobs that was shown too, and says what was done. */

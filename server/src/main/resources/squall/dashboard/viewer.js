@@ -1,6 +1,6 @@
 // What the viewer's token may do. The servers decide; this only spares buttons that would fail.
 
-/** @import { Token } from "./types.js" */
+/** @import { Origin, Token } from "./types.js" */
 
 /** @type {Token} */
 let viewer = {};
@@ -10,7 +10,27 @@ export function setViewer(token = {}) {
   viewer = token;
 }
 
-/** @param {string} queue */
-export const mayActOn = (queue) =>
-  ["ROLE_ADMIN", "ROLE_USER"].includes(viewer.role ?? "") &&
-  queue.startsWith(viewer.queuePrefix ?? "");
+/** Of a login's name, only the part from its colon counts. @param {string} name */
+const ownerOf = (name = "") => name.slice(Math.max(0, name.indexOf(":")));
+
+/** Its rights that cover a queue. @param {string} queue */
+const rightsIn = (queue) =>
+  [viewer].filter(
+    ({ role = "", queuePrefix = "" }) =>
+      ["ROLE_ADMIN", "ROLE_USER"].includes(role) && queue.startsWith(queuePrefix),
+  );
+
+/** Whether its actions on a queue take only its own jobs. @param {string} queue */
+export const isHeldToOwnJobs = (queue) => rightsIn(queue).every(({ ownOnly }) => ownOnly);
+
+/**
+ * @param {Origin} jobs
+ * @param {string} [right] The one that the action takes, if any.
+ */
+export const mayActOn = ({ queue, submitter }, right) =>
+  Boolean(queue) &&
+  rightsIn(queue ?? "").some(
+    ({ ownOnly, may = [] }) =>
+      !ownOnly ||
+      (right ? may.includes(right) : ownerOf(submitter ?? viewer.name) === ownerOf(viewer.name)),
+  );

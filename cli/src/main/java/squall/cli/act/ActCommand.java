@@ -50,7 +50,9 @@ abstract class ActCommand extends ClientCommand {
       Selector selector = request.getSelector();
       ActReply reply = client.call(JobsGrpc.getActMethod(), request);
       String changed = Text.count(reply.getChanged(), "job");
-      if (reply.getChanged() == 0) {
+      if (reply.getOwnOnly()) {
+        terminal.note("This token acts only on its own jobs. The rest of the queue is as it was.");
+      } else if (reply.getChanged() == 0) {
         whyNone(client, selector).ifPresent(terminal::note);
       }
       json.print(

@@ -4,8 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.ArrayList;
-import java.util.List;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -39,6 +38,7 @@ final class TokenCommand {
       description = "Make a token and print it. It cannot be shown again.",
       footer = {
         "  squall token create ci --role user --queue-prefix ci- > ci.token",
+        "  squall token create ana --own-only --expires 30d > ana.token",
         "  squall token create grafana --role read-only",
         "  squall token create spares --role join --max-servers 3 --dir prod > join.token"
       })
@@ -52,24 +52,19 @@ final class TokenCommand {
         description = "admin, user, read-only, worker, autoscaler or join. Default: user.")
     private String role = "user";
 
-    @Option(
-        names = "--queue-prefix",
-        paramLabel = "TEXT",
-        description = "It may submit to and act on only queues that start with this.")
-    private String queuePrefix = "";
+    @Mixin private final RightsOptions rights = new RightsOptions();
 
     @Option(
-        names = "--max-priority",
-        paramLabel = "N",
-        description = "The highest that it may give.")
-    private @Nullable Integer maxPriority;
+        names = "--own-only",
+        description =
+            "It acts only on jobs that this name submitted, and waives and deletes nothing.")
+    private boolean ownOnly;
 
     @Option(
-        names = "--may",
-        paramLabel = "RIGHT",
-        split = ",",
-        description = "More rights for a user, in its queues: exec.")
-    private List<String> may = new ArrayList<>();
+        names = "--expires",
+        paramLabel = "DURATION",
+        description = "It is refused after this long. Its jobs go on. Default: never.")
+    private @Nullable Duration expires;
 
     @Option(
         names = "--max-servers",
@@ -92,10 +87,12 @@ final class TokenCommand {
     @Override
     protected int run(SquallClient client) throws IOException {
       Token.Builder wanted =
-          Token.newBuilder().setName(name).setRole(Roles.parse(role)).setQueuePrefix(queuePrefix);
-      may.stream().map(Roles::parseRight).distinct().forEach(wanted::addMay);
-      if (maxPriority != null) {
-        wanted.setMaxPriority(maxPriority);
+          rights.token().setName(name).setRole(Roles.parse(role)).setOwnOnly(ownOnly);
+      if (expires != null && expires.toMillis() == 0) {
+        throw CliException.usage(
+            "--expires must be more than 0. Leave it out for a token that never expires.");
+      } else if (expires != null) {
+        wanted.setValidForMs(expires.toMillis());
       }
       if (maxServers != null && maxServers < 1) {
         throw CliException.usage("--max-servers must be at least 1.");
@@ -162,18 +159,18 @@ final class TokenCommand {
         return ExitCode.OK;
       }
       Table table =
-          new Table("NAME", "ROLE", "MAY", "QUEUES", "MAX PRIORITY", "MAX SERVERS", "CREATED");
+          new Table(
+              "NAME", "ROLE", "MAY", "QUEUES", "MAX PRIORITY", "MAX SERVERS", "CREATED", "EXPIRES");
       for (Token token : reply.getTokensList()) {
         table.row(
             token.getName(),
             Roles.word(token.getRole()),
-            token.getMayCount() == 0
-                ? "-"
-                : String.join(",", token.getMayList().stream().map(Roles::word).toList()),
+            RightsOptions.describe(token),
             token.getQueuePrefix() + "*",
             token.hasMaxPriority() ? Integer.toString(token.getMaxPriority()) : "-",
             token.getMaxServers() > 0 ? Integer.toString(token.getMaxServers()) : "-",
-            Text.time(token.getCreatedMs()));
+            Text.time(token.getCreatedMs()),
+            token.getExpiresMs() == 0 ? "never" : Text.time(token.getExpiresMs()));
       }
       terminal.println(table.toString());
       return ExitCode.OK;

@@ -194,7 +194,7 @@ final class Actions {
 
   /** A spread sweep is only named, so that its home can update all of it in one step. */
   private long updateOrName(Act act, Batch batch, Selection selection, OrderReply.Builder reply) {
-    if (!UpdateOrders.suits(act.getChanges(), batch)) {
+    if (!selection.admits(batch) || !UpdateOrders.suits(act.getChanges(), batch)) {
       return 0;
     }
     if (BatchIds.isSpread(batch.id)) {
@@ -250,6 +250,9 @@ final class Actions {
   }
 
   private long apply(Act act, Batch batch, RoaringBitmap named, Selection selection) {
+    if (!selection.admits(batch)) {
+      return 0;
+    }
     JobTransitions transitions = state.transitions;
     RoaringBitmap among = allowed(act, batch.id, named);
     if (act.getVerb() == Verb.VERB_RELEASE) {

@@ -2,6 +2,7 @@ package squall.core.query;
 
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.Counts;
+import squall.api.Owners;
 import squall.core.filter.Conditions;
 import squall.core.proto.Filter;
 import squall.core.state.PartitionView;
@@ -13,15 +14,22 @@ public final class Selection {
   private final RowFilters rows;
   private final Conditions conditions;
   private final EndedBefore endedBefore;
+  private final String owner;
 
   Selection(PartitionView partition, RowFilters rows, Filter filter) {
     this.partition = partition;
     this.rows = rows;
     conditions = new Conditions(filter);
+    owner = filter.getOwner();
     endedBefore =
         filter.getFailedBeforeCount() == 0
             ? EndedBefore.ALL
             : EndedBefore.of(partition, filter.getFailedBefore(partition.now().partition));
+  }
+
+  /** False if the batch is another owner's than the filter asks for. */
+  public boolean admits(Batch batch) {
+    return owner.isEmpty() || owner.equals(Owners.of(batch.submittedBy()));
   }
 
   /** Those of some jobs that have failed, before the filter's place if it has one. */
@@ -41,7 +49,9 @@ public final class Selection {
   }
 
   RoaringBitmap pick(Family.Share share) {
-    return conditions.pick(jobsOf(share.batch()), share.jobs(), share.flaky());
+    return admits(share.batch())
+        ? conditions.pick(jobsOf(share.batch()), share.jobs(), share.flaky())
+        : new RoaringBitmap();
   }
 
   RoaringBitmap narrow(RoaringBitmap among) {

@@ -21,6 +21,7 @@ import squall.api.BackupRequest;
 import squall.api.ClusterStatus;
 import squall.api.ClusterStatusRequest;
 import squall.api.Done;
+import squall.api.Durations;
 import squall.api.JoinReply;
 import squall.api.JoinRequest;
 import squall.api.ListTokensReply;
@@ -43,6 +44,7 @@ import squall.server.call.Refusal.Kind;
 import squall.server.host.config.ClusterConfig;
 import squall.server.host.security.TokenTable;
 import squall.server.host.security.Tokens;
+import squall.server.jobs.input.Checks;
 import squall.server.jobs.input.Stamp;
 import squall.server.objects.Pins;
 import squall.server.webhooks.WebhookTable;
@@ -226,21 +228,37 @@ final class AdminService extends AdminGrpc.AdminImplBase {
     String by = callerName();
     Tokens.Pass editor = Tokens.CALLER.get();
     String secret = request.getSecret().isEmpty() ? TokenTable.newSecret() : request.getSecret();
-    Token.Builder wanted = request.toBuilder().setCreatedMs(loop.wallMs()).setSecret(secret);
-    if (request.getRole() == Role.ROLE_JOIN && request.getMaxServers() == 0) {
-      wanted.setMaxServers(node.staying());
-    }
-    Token token = wanted.build();
-    Calls.answerOnLoop(
+    Calls.answer(
         loop,
         caller,
-        () ->
-            tokens
-                .change(
-                    editor,
-                    Stamp.of("create token", secret, request.toBuilder().clearSecret().build()),
-                    table -> table.with(token))
-                .thenApply(table -> created(table, secret, by)));
+        () -> {
+          Token token = completed(request).setSecret(secret).build();
+          Stamp stamp = Stamp.of("create token", secret, request.toBuilder().clearSecret().build());
+          return () ->
+              tokens
+                  .change(
+                      editor,
+                      stamp,
+                      table ->
+                          table.makingRoomFor(token.getName(), tokens.surelyPastMs()).with(token))
+                  .thenApply(table -> created(table, secret, by));
+        });
+  }
+
+  private Token.Builder completed(Token request) {
+    if (request.getExpiresMs() != 0) {
+      throw Kind.INVALID.because("The server sets `expires_ms`. Give `valid_for_ms`.");
+    }
+    Checks.inRange("valid_for_ms", request.getValidForMs(), Durations.LONGEST.toMillis());
+    long nowMs = loop.wallMs();
+    Token.Builder token = request.toBuilder().setCreatedMs(nowMs).clearValidForMs();
+    if (request.getValidForMs() != 0) {
+      token.setExpiresMs(nowMs + request.getValidForMs());
+    }
+    if (request.getRole() == Role.ROLE_JOIN && request.getMaxServers() == 0) {
+      token.setMaxServers(node.staying());
+    }
+    return token;
   }
 
   private static Token created(TokenTable table, String secret, String by) {

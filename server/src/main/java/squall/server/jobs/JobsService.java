@@ -263,7 +263,7 @@ public final class JobsService extends JobsGrpc.JobsImplBase {
 
   @Override
   public void preview(PreviewRequest request, StreamObserver<PreviewReply> caller) {
-    answer(caller, () -> previews.preview(request));
+    answer(caller, () -> previews.preview(request, Caller.TOKEN.get()));
   }
 
   @Override

@@ -1,6 +1,5 @@
 package squall.server.sharing;
 
-import static squall.server.call.Refusal.Kind.FORBIDDEN;
 import static squall.server.call.Refusal.Kind.INVALID;
 
 import com.google.common.collect.Comparators;
@@ -35,6 +34,7 @@ import squall.server.call.Refusal;
 import squall.server.chores.OutboxRelay;
 import squall.server.jobs.input.Checks;
 import squall.server.jobs.input.IdempotencyKeys;
+import squall.server.jobs.input.Rights;
 import squall.server.jobs.input.Stamp;
 
 /** Shows and changes how queues share the fleet, and the sizes of pools. */
@@ -77,7 +77,7 @@ public final class QueueSettings {
     if (request.getMaxRunning() < 0 || request.getMaxRunning() > MAX_CAP) {
       throw INVALID.because("A queue's cap is at most " + MAX_CAP + ", or 0 for none.");
     }
-    checkUnlimited(token, "how queues share the fleet");
+    Rights.checkSteering(token, "change how queues share the fleet");
     String detail =
         (request.hasWeight() ? "weight " + request.getWeight() + " " : "")
             + (request.hasMaxRunning() ? "max-running " + request.getMaxRunning() : "");
@@ -127,7 +127,7 @@ public final class QueueSettings {
       throw INVALID.because("Give the pool's `size`.");
     }
     Checks.inRange("size", request.getSize(), MAX_CAP);
-    checkUnlimited(token, "a pool");
+    Rights.checkSteering(token, "change a pool");
     SetQueueRequest.Builder cap =
         SetQueueRequest.newBuilder().setName(PoolKeys.of(name)).setMaxRunning(request.getSize());
     Order.Builder order =
@@ -153,12 +153,6 @@ public final class QueueSettings {
   static void checkWeight(String owner, int weight) {
     if (weight < 1 || weight > MAX_WEIGHT) {
       throw INVALID.because("A " + owner + "'s weight is from 1 to " + MAX_WEIGHT + ".");
-    }
-  }
-
-  static void checkUnlimited(Token token, String what) {
-    if (!token.getQueuePrefix().isEmpty() || token.hasMaxPriority()) {
-      throw FORBIDDEN.because("A limited token cannot change " + what + ".");
     }
   }
 

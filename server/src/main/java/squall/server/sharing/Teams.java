@@ -23,6 +23,7 @@ import squall.core.proto.SetPolicy;
 import squall.server.board.Board;
 import squall.server.board.QueueView;
 import squall.server.jobs.input.Checks;
+import squall.server.jobs.input.Rights;
 import squall.server.jobs.input.Stamp;
 
 /**
@@ -125,7 +126,7 @@ public record Teams(QueueSettings settings) {
 
   private static SetPolicy.Builder change(String name, Token token) {
     checkName("a team's name", name);
-    QueueSettings.checkUnlimited(token, "a team");
+    Rights.checkSteering(token, "change a team");
     return SetPolicy.newBuilder()
         .setSettings(SetQueueRequest.newBuilder().setName(TeamKeys.of(name)));
   }

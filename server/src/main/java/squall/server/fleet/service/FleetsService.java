@@ -59,6 +59,7 @@ import squall.server.fleet.Survey;
 import squall.server.history.ClusterTotals;
 import squall.server.history.Historian;
 import squall.server.jobs.input.Checks;
+import squall.server.jobs.input.Rights;
 import squall.server.jobs.input.Specs;
 import squall.server.jobs.input.Stamp;
 import squall.server.lease.Balancer;
@@ -273,9 +274,7 @@ public final class FleetsService extends FleetsGrpc.FleetsImplBase {
 
   private static Token unlimitedToken() {
     Token token = Caller.TOKEN.get();
-    if (!token.getQueuePrefix().isEmpty() || token.hasMaxPriority()) {
-      throw Refusal.Kind.FORBIDDEN.because("A limited token cannot steer the whole fleet.");
-    }
+    Rights.checkSteering(token, "steer the whole fleet");
     return token;
   }
 

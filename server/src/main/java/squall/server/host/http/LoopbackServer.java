@@ -2,7 +2,6 @@ package squall.server.host.http;
 
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.MoreExecutors;
-import com.google.protobuf.ByteString;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
@@ -95,8 +94,8 @@ public final class LoopbackServer implements AutoCloseable {
     }
 
     @Override
-    public ByteString asStored() {
-      return ByteString.EMPTY;
+    public Object edition() {
+      return this;
     }
   }
 

@@ -28,6 +28,8 @@ public record Access(String action, Set<Role> roles) {
   /** The calls themselves keep a worker to its leases, and a user to inputs. */
   private static final Set<String> UPLOADS = Set.of("Upload", "FinishUpload");
 
+  private static final Set<String> TAKE_LEASES = Set.of("Acquire", "Work");
+
   public static Access of(MethodDescriptor<?, ?> method) {
     String name = String.valueOf(method.getBareMethodName());
     Set<Role> roles = EnumSet.of(Role.ROLE_ADMIN);
@@ -64,6 +66,11 @@ public record Access(String action, Set<Role> roles) {
                   Roles.word(token.getRole()),
                   action,
                   String.join(" or ", roles.stream().sorted().map(Roles::word).toList())));
+    }
+    if (token.getExpiresMs() != 0 && TAKE_LEASES.contains(action)) {
+      throw Refusal.Kind.FORBIDDEN.because(
+          "The token '%s' will expire, which would stop a worker's jobs. Use a worker's token."
+              .formatted(token.getName()));
     }
   }
 }

@@ -1,6 +1,5 @@
 package squall.server.host.security;
 
-import com.google.protobuf.ByteString;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +9,7 @@ public interface TokenCheck {
   /** Checks an Authorization header. An answer that is not ready at once comes on {@code later}. */
   CompletableFuture<Tokens.Pass> recognise(@Nullable String header, Executor later);
 
+  /** An expired token counts as revoked. */
   boolean isRevoked(Tokens.Pass pass);
 
   /**
@@ -18,6 +18,6 @@ public interface TokenCheck {
    */
   CompletableFuture<Boolean> catchUp(Executor later);
 
-  /** It changes whenever a token is made or revoked. */
-  @Nullable ByteString asStored();
+  /** It changes whenever a token is made, is revoked or expires. */
+  Object edition();
 }

@@ -7,6 +7,7 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -90,6 +91,32 @@ public final class TokenTable {
     return find(hash(secret));
   }
 
+  static boolean hasExpired(Token token, long nowMs) {
+    return token.getExpiresMs() != 0 && token.getExpiresMs() <= nowMs;
+  }
+
+  long countExpired(long nowMs) {
+    return hashed.stream().filter(token -> hasExpired(token, nowMs)).count();
+  }
+
+  /**
+   * Drops an expired token only if it stands in a new one's way: it has that name, or it expired
+   * first in a full table. The rest stay, and hold again if the clock turns out to have been wrong.
+   */
+  public TokenTable makingRoomFor(String name, long nowMs) {
+    List<Token> expired = hashed.stream().filter(token -> hasExpired(token, nowMs)).toList();
+    return expired.stream()
+        .filter(token -> token.getName().equals(name))
+        .findAny()
+        .or(
+            () ->
+                expired.stream()
+                    .filter(_ -> hashed.size() >= MAX_TOKENS)
+                    .min(Comparator.comparingLong(Token::getExpiresMs)))
+        .map(token -> without(token.getName()))
+        .orElse(this);
+  }
+
   /** Adds a token, given with its secret. */
   public TokenTable with(Token token) {
     check(token);
@@ -116,8 +143,9 @@ public final class TokenTable {
     if (left.size() == hashed.size()) {
       throw Kind.NOT_FOUND.because("There is no token named '" + Refusal.shorten(name) + "'.");
     }
-    if (left.stream().noneMatch(token -> token.getRole() == Role.ROLE_ADMIN)) {
-      throw Kind.CONFLICT.because("'" + name + "' is the last admin token. Create another first.");
+    if (left.stream().noneMatch(it -> it.getRole() == Role.ROLE_ADMIN && it.getExpiresMs() == 0)) {
+      throw Kind.CONFLICT.because(
+          "'" + name + "' is the last admin token that never expires. Create another first.");
     }
     return new TokenTable(left);
   }
@@ -149,6 +177,14 @@ public final class TokenTable {
     if (token.getRole() != Role.ROLE_USER
         && (token.hasMaxPriority() || !token.getQueuePrefix().isEmpty())) {
       throw Kind.INVALID.because("Only a user's token can be held to queues or to a priority.");
+    }
+    if (token.getRole() != Role.ROLE_USER && token.getOwnOnly()) {
+      throw Kind.INVALID.because("Only a user's token can be held to its own jobs.");
+    }
+    if (token.getRole() == Role.ROLE_WORKER && token.getExpiresMs() != 0) {
+      throw Kind.INVALID.because(
+          "A worker's token cannot expire, since that would stop its jobs. To rotate one, hand out"
+              + " its successor and then revoke it.");
     }
     if (token.getMayCount() > 0 && token.getRole() != Role.ROLE_USER) {
       throw Kind.INVALID.because("Only a user's token can be given rights. An admin has them all.");

@@ -2,6 +2,7 @@ package squall.server.host.security;
 
 import com.google.protobuf.ByteString;
 import io.grpc.Context;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -43,6 +44,8 @@ public final class Tokens implements TokenCheck {
 
   private record Parsed(@Nullable ByteString stored, TokenTable table) {}
 
+  private record Edition(@Nullable ByteString stored, long expired) {}
+
   private final Cluster cluster;
   private final Loop loop;
   private final SharedRead<Parsed> refresh = new SharedRead<>(this::refreshOnce);
@@ -75,14 +78,29 @@ public final class Tokens implements TokenCheck {
     }
     String hash = TokenTable.hash(secret);
     Token token = current().table().find(hash);
-    return token != null
-        ? CompletableFuture.completedFuture(new Pass(hash, token))
-        : recogniseAfterRefresh(hash, later);
+    if (token == null) {
+      return recogniseAfterRefresh(hash, later);
+    }
+    return hasExpired(token)
+        ? CompletableFuture.failedFuture(expired(token))
+        : CompletableFuture.completedFuture(new Pass(hash, token));
   }
 
   @Override
   public boolean isRevoked(Pass pass) {
-    return current().table().find(pass.hash()) == null;
+    return current().table().find(pass.hash()) == null || hasExpired(pass.token());
+  }
+
+  /**
+   * By the cluster's time, and only when that leaves no doubt. An expiry itself removes nothing.
+   */
+  private boolean hasExpired(Token token) {
+    return token.getExpiresMs() != 0 && TokenTable.hasExpired(token, surelyPastMs());
+  }
+
+  /** A time that has come, if any server's clock is right. */
+  public long surelyPastMs() {
+    return loop.wallMs() - cluster.timeDoubtMs();
   }
 
   @Override
@@ -112,8 +130,9 @@ public final class Tokens implements TokenCheck {
   }
 
   @Override
-  public @Nullable ByteString asStored() {
-    return current().stored();
+  public Object edition() {
+    Parsed now = current();
+    return new Edition(now.stored(), now.table().countExpired(surelyPastMs()));
   }
 
   /** The table with every change that was answered before this call. Call it on the loop. */
@@ -155,7 +174,7 @@ public final class Tokens implements TokenCheck {
 
   private static TokenTable holding(Pass pass, TokenTable table) {
     if (table.find(pass.hash()) == null) {
-      throw revoked();
+      throw revoked(pass);
     }
     return table;
   }
@@ -198,6 +217,9 @@ public final class Tokens implements TokenCheck {
               if (token == null) {
                 throw unknown();
               }
+              if (hasExpired(token)) {
+                throw expired(token);
+              }
               return new Pass(hash, token);
             });
   }
@@ -238,8 +260,24 @@ public final class Tokens implements TokenCheck {
     return Kind.UNAVAILABLE.because("The cluster's list of tokens is out of reach. " + reason);
   }
 
-  public static Refusal revoked() {
-    return Kind.UNAUTHENTICATED.because("The token was revoked.");
+  /** For a token that was good when its call or connection began. */
+  public static Refusal revoked(Pass pass) {
+    long expiresMs = pass.token().getExpiresMs();
+    return Kind.UNAUTHENTICATED.because(
+        expiresMs == 0
+            ? "The token was revoked."
+            : "The token was revoked, or has expired: it was to last until %s."
+                .formatted(time(expiresMs)));
+  }
+
+  private static Refusal expired(Token token) {
+    return Kind.UNAUTHENTICATED.because(
+        "The token '%s' expired at %s. Its jobs go on. Ask an admin for a new one."
+            .formatted(token.getName(), time(token.getExpiresMs())));
+  }
+
+  private static Instant time(long unixMs) {
+    return Instant.ofEpochSecond(unixMs / 1_000);
   }
 
   private static Refusal unknown() {

@@ -1,6 +1,5 @@
 package squall.server.host.transport;
 
-import com.google.protobuf.ByteString;
 import io.grpc.StatusRuntimeException;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
@@ -50,7 +49,7 @@ public final class CallGuard {
   private volatile String serverUrls = "";
   private volatile String leaders = "";
   private volatile Function<EventLoop, @Nullable SocketLoop> lentLoops = _ -> null;
-  private @Nullable ByteString tokensChecked;
+  private @Nullable Object tokensChecked;
 
   /**
    * Guards the calls that {@code serviceLoops} work on.
@@ -83,7 +82,7 @@ public final class CallGuard {
       throw stopping();
     }
     if (tokens.isRevoked(pass)) {
-      throw Tokens.revoked();
+      throw Tokens.revoked(pass);
     }
     access.check(pass.token());
     if (connection.noRoom != null) {
@@ -93,7 +92,7 @@ public final class CallGuard {
 
   /** Ends the calls of tokens that were revoked after they came in, but for changes under way. */
   public void expelRevoked() {
-    ByteString now = tokens.asStored();
+    Object now = tokens.edition();
     if (!Objects.equals(now, tokensChecked)) {
       tokensChecked = now;
       budgets.forEach(budget -> budget.closeAccounts(tokens::isRevoked));

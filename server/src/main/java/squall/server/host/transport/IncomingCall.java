@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import squall.api.Limits;
 import squall.server.call.Caller;
 import squall.server.call.Calls;
+import squall.server.call.Refusal;
 import squall.server.host.security.Tokens;
 
 /**
@@ -149,13 +150,17 @@ public abstract sealed class IncomingCall extends ServerCall<Message, Message>
   final void checkToken() {
     boolean maySave = handedOver && endpoint.saves();
     if (!maySave && isRevoked()) {
-      fail(Tokens.revoked());
+      fail(revoked());
     }
   }
 
   /** Any thread may ask. */
   final boolean isRevoked() {
     return loop.guard.tokens.isRevoked(requireNonNull(pass));
+  }
+
+  final Refusal revoked() {
+    return Tokens.revoked(requireNonNull(pass));
   }
 
   final boolean tryCharge(long more, long messageBytes) {

@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 import squall.api.Limits;
 import squall.server.call.Calls;
 import squall.server.call.Refusal;
-import squall.server.host.security.Tokens;
 
 /** A call with one request and one reply. It waits for its turn before its request is parsed. */
 final class SingleCall extends IncomingCall {
@@ -127,7 +126,7 @@ final class SingleCall extends IncomingCall {
     }
     Message parsed = exchange.parse(endpoint, bytes);
     if (isRevoked()) {
-      throw Tokens.revoked();
+      throw revoked();
     }
     return startService(parsed);
   }

@@ -35,7 +35,6 @@ import squall.server.jobs.find.Standing;
 import squall.server.jobs.find.Standings;
 import squall.server.jobs.find.Target;
 import squall.server.jobs.input.IdempotencyKeys;
-import squall.server.jobs.input.Rights;
 import squall.server.jobs.input.Specs;
 
 /**
@@ -48,7 +47,12 @@ public record Acts(FrontParts parts, Finder finder, OutboxRelay relay) {
     ValidatedAction action = ValidatedAction.of(request, token, finder.partitionCount());
     return () ->
         (action.target().batch() == 0 ? onQueue(action) : onBatch(action))
-            .thenApply(changed -> ActReply.newBuilder().setChanged(changed).build());
+            .thenApply(
+                changed ->
+                    ActReply.newBuilder()
+                        .setChanged(changed)
+                        .setOwnOnly(action.isHeldToOwnJobs())
+                        .build());
   }
 
   /** Likewise. A cancel is final, so it is harmless to repeat even with no key. */
@@ -64,7 +68,7 @@ public record Acts(FrontParts parts, Finder finder, OutboxRelay relay) {
             .job(id, false)
             .thenCompose(
                 job -> {
-                  Rights.checkQueue(token, job.getSpec().getQueue());
+                  action.checkRights(job.getSpec(), job.getSubmittedBy());
                   return !JobCounts.hasEnded(job)
                       ? send(keyed(action), job.getSpec(), ActOnBatch.newBuilder())
                           .thenCompose(_ -> Calls.afterSaving(finder.job(id, false)))
@@ -74,7 +78,6 @@ public record Acts(FrontParts parts, Finder finder, OutboxRelay relay) {
 
   private CompletableFuture<Long> onQueue(ValidatedAction action) {
     String queue = action.target().scope().getQueue();
-    Rights.checkQueue(action.token(), queue);
     if (action.act().getOlderThanMs() > 0) {
       Ages.requireKnown(parts.cluster());
     }
@@ -96,11 +99,9 @@ public record Acts(FrontParts parts, Finder finder, OutboxRelay relay) {
   private CompletableFuture<Long> onBatch(ValidatedAction action) {
     Target target = action.target();
     CompletableFuture<OrderReply> attempt =
-        finder
-            .spec(target)
+        permitted(action)
             .thenCompose(
                 spec -> {
-                  Rights.checkQueue(action.token(), spec.getQueue());
                   if (action.act().getVerb() == Verb.VERB_REQUEUE && spec.getAtMostOnce()) {
                     throw startsOnce(target);
                   }
@@ -118,6 +119,17 @@ public record Acts(FrontParts parts, Finder finder, OutboxRelay relay) {
                 });
     return Repeats.orFirstReply(attempt, finder, partition(target), action.stamp())
         .thenCompose(reply -> changed(partition(target), accepted(reply, target)));
+  }
+
+  /** The settings of the job or sweep, if it exists and the token may do this to it. */
+  private CompletableFuture<JobSpec> permitted(ValidatedAction action) {
+    return finder
+        .submission(action.target())
+        .thenApply(
+            it -> {
+              action.checkRights(it.spec(), it.by());
+              return it.spec();
+            });
   }
 
   private static boolean changesNeeds(ValidatedAction action) {
@@ -210,9 +222,7 @@ public record Acts(FrontParts parts, Finder finder, OutboxRelay relay) {
 
   private CompletableFuture<OrderReply> send(
       ValidatedAction action, JobSpec spec, ActOnBatch.Builder act) {
-    act.setBatch(action.target().batch())
-        .setAct(action.act())
-        .setQueuePrefix(action.token().getQueuePrefix());
+    act.setBatch(action.target().batch()).setAct(action.act());
     JobId job = action.target().job();
     if (job != null) {
       act.setIndex(job.index());

@@ -12,6 +12,7 @@ import java.util.function.Supplier;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.PreviewReply;
 import squall.api.PreviewRequest;
+import squall.api.Token;
 import squall.api.Verb;
 import squall.core.model.Codecs;
 import squall.core.model.JobId;
@@ -28,6 +29,8 @@ import squall.server.jobs.find.JobWalk;
 import squall.server.jobs.find.ReadLimit;
 import squall.server.jobs.find.Target;
 import squall.server.jobs.input.Checks;
+import squall.server.jobs.input.Rights;
+import squall.server.jobs.input.Rights.Deed;
 
 /**
  * Says which jobs an action would change, and gives the caller their list, to which the action can
@@ -63,13 +66,16 @@ public final class Previews {
   }
 
   /** Checks the request, on any thread, and returns what the loop is to do. */
-  public Supplier<CompletableFuture<PreviewReply>> preview(PreviewRequest request) {
+  public Supplier<CompletableFuture<PreviewReply>> preview(PreviewRequest request, Token token) {
     Verb verb = request.getVerb();
     if (verb != Verb.VERB_UNSPECIFIED) {
       checkVerb(verb);
     }
     Target named = ValidatedAction.target(verb, request.getSelector(), finder.partitionCount());
-    return () -> scans.run(() -> finder.read(named, target -> read(verb, target)));
+    String queue = named.scope().getQueue();
+    Target allowed =
+        named.ownedBy(queue.isEmpty() ? "" : Rights.ownerInQueue(token, Deed.of(verb, 0), queue));
+    return () -> scans.run(() -> finder.read(allowed, target -> read(verb, target)));
   }
 
   static void checkVerb(Verb verb) {

@@ -14,6 +14,7 @@ import squall.api.Abort;
 import squall.api.ActRequest;
 import squall.api.Action;
 import squall.api.Exported;
+import squall.api.JobSpec;
 import squall.api.Limits;
 import squall.api.Selector;
 import squall.api.Token;
@@ -29,6 +30,7 @@ import squall.server.jobs.input.Checks;
 import squall.server.jobs.input.Digest;
 import squall.server.jobs.input.IdempotencyKeys;
 import squall.server.jobs.input.Rights;
+import squall.server.jobs.input.Rights.Deed;
 
 /**
  * A request to act, checked.
@@ -54,7 +56,13 @@ record ValidatedAction(
 
   static ValidatedAction of(ActRequest request, Token token, int partitions) {
     Verb verb = request.getVerb();
-    Target target = target(verb, request.getSelector(), partitions);
+    Target named = target(verb, request.getSelector(), partitions);
+    String queue = named.scope().getQueue();
+    String owner =
+        queue.isEmpty()
+            ? ""
+            : Rights.checkInQueue(token, Deed.of(verb, request.getPriority()), queue);
+    Target target = named.ownedBy(owner);
     checkReason(request);
     if (verb != Verb.VERB_WAIVE && !request.getBeforeCursor().isEmpty()) {
       throw INVALID.because("`before_cursor` is only for VERB_WAIVE.");
@@ -65,7 +73,6 @@ record ValidatedAction(
     if (verb != Verb.VERB_UPDATE && request.hasChanges()) {
       throw INVALID.because("`changes` is only for VERB_UPDATE.");
     }
-    String queue = target.scope().getQueue();
     Act.Builder act = Act.newBuilder().setFilter(target.scope().getFilter());
     Action.Builder audit = Action.newBuilder().setSelector(request.getSelector());
     if (!request.getPreview().isEmpty()) {
@@ -75,7 +82,6 @@ record ValidatedAction(
     switch (verb) {
       case VERB_CANCEL -> act.setReason(token.getName() + " asked for it");
       case VERB_PRIORITIZE -> {
-        Rights.checkPriority(token, request.getPriority());
         act.setPriority(request.getPriority());
         audit.setDetail("priority " + request.getPriority());
       }
@@ -122,12 +128,17 @@ record ValidatedAction(
               "Give a `verb`: VERB_CANCEL, VERB_HOLD, VERB_RELEASE, VERB_PRIORITIZE, VERB_WAIVE,"
                   + " VERB_WAIVE_LOSS, VERB_REQUEUE, VERB_FAIL, VERB_UPDATE or VERB_DELETE.");
     }
+    if (!owner.isEmpty()) {
+      audit.setDetail((audit.getDetail() + " (own jobs only)").strip());
+    }
     checkAge(request, verb == Verb.VERB_DELETE && target.batch() == 0);
     audit.setWhat(
         verb.name().substring("VERB_".length()).toLowerCase(Locale.ROOT).replace('_', ' '));
     Order stamp =
         Order.newBuilder()
-            .setKey(IdempotencyKeys.hash("act " + target.id() + " " + queue, request.getKey()))
+            .setKey(
+                IdempotencyKeys.hash(
+                    "act" + owner + " " + target.id() + " " + queue, request.getKey()))
             .setDigest(new Digest().add(request).finish())
             .setBy(token.getName())
             .build();
@@ -151,6 +162,15 @@ record ValidatedAction(
       throw INVALID.because("An action needs a selector with an `id` or a `queue`.");
     }
     return target;
+  }
+
+  /** Refuses unless the token may do this to a job or sweep that {@code submitter} made. */
+  void checkRights(JobSpec spec, String submitter) {
+    Rights.check(token, Deed.of(act.getVerb(), act.getPriority()), spec.getQueue(), submitter);
+  }
+
+  boolean isHeldToOwnJobs() {
+    return !act.getFilter().getOwner().isEmpty();
   }
 
   /** Whether it takes all the jobs of what it names, whenever they came. */

@@ -103,11 +103,20 @@ public final class Finder {
 
   /** The settings of the job or sweep that a target names, which is thereby known to exist. */
   public CompletableFuture<JobSpec> spec(Target target) {
+    return submission(target).thenApply(Submission::spec);
+  }
+
+  /** Settings, and the name of the token that submitted them. */
+  public record Submission(JobSpec spec, String by) {}
+
+  public CompletableFuture<Submission> submission(Target target) {
     JobId job = target.job();
     if (job == null) {
-      return header(target).thenApply(BatchHeader::getSpec);
+      return header(target).thenApply(it -> new Submission(it.getSpec(), it.getSubmittedBy()));
     }
-    return checkKeys(target).thenCompose(_ -> job(job, false)).thenApply(Job::getSpec);
+    return checkKeys(target)
+        .thenCompose(_ -> job(job, false))
+        .thenApply(it -> new Submission(it.getSpec(), it.getSubmittedBy()));
   }
 
   /** Refuses what a scan would take for an empty selection: a missing job, or an unknown key. */

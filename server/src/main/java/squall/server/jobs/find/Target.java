@@ -85,7 +85,9 @@ public record Target(
   /** Whether it takes all the jobs of what it names. */
   public boolean isWhole() {
     Filter filter = scope.getFilter();
-    return Scopes.keys(scope).findAny().isEmpty() && (job != null || filter.getIndexes().isEmpty());
+    return Scopes.keys(scope).findAny().isEmpty()
+        && filter.getOwner().isEmpty()
+        && (job != null || filter.getIndexes().isEmpty());
   }
 
   /** The states that it asks for; none if it takes any. */
@@ -106,6 +108,11 @@ public record Target(
   /** The same, without the jobs of sweeps if so asked. Only a listing heeds it. */
   public Target outsideSweeps(boolean outside) {
     return with(scope.toBuilder().setOutsideSweeps(outside).build());
+  }
+
+  /** The same, but only what this owner submitted, unless that is empty. */
+  public Target ownedBy(String owner) {
+    return with(scope.toBuilder().setFilter(scope.getFilter().toBuilder().setOwner(owner)).build());
   }
 
   /** The same, in only every so many of its partitions. There may be none. */

@@ -3,36 +3,135 @@ package squall.server.jobs.input;
 import static squall.server.call.Refusal.Kind.FORBIDDEN;
 import static squall.server.jobs.input.Checks.quote;
 
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import squall.api.Owners;
 import squall.api.Right;
 import squall.api.Role;
+import squall.api.Roles;
 import squall.api.Token;
+import squall.api.Verb;
 
-/** The limits that a token may carry beyond its role. */
+/**
+ * All that a token may and may not do within its role, which {@code Access} has checked. Nothing
+ * else reads a token's limits. Every protocol reaches the services that ask here.
+ */
 public final class Rights {
   private Rights() {}
 
-  public static void checkQueue(Token token, String queue) {
-    if (!queue.startsWith(token.getQueuePrefix())) {
-      throw FORBIDDEN.because(
-          "The token %s may use only queues that start with %s, and this is in %s."
-              .formatted(quote(token.getName()), quote(token.getQueuePrefix()), quote(queue)));
+  /**
+   * Something done to jobs that exist.
+   *
+   * @param right the one that it takes, which then holds for anybody's jobs
+   * @param priority the one that it gives, if any
+   */
+  public record Deed(@Nullable Right right, @Nullable Integer priority) {
+    public static final Deed EXEC = new Deed(Right.RIGHT_EXEC, null);
+
+    /** A rerun counts in the verdict on its original. */
+    public static Deed rerun(int priority) {
+      return new Deed(null, priority);
+    }
+
+    public static Deed of(Verb verb, int priority) {
+      return switch (verb) {
+        case VERB_WAIVE, VERB_WAIVE_LOSS -> new Deed(Right.RIGHT_WAIVE, null);
+        case VERB_DELETE -> new Deed(Right.RIGHT_DELETE, null);
+        case VERB_PRIORITIZE -> new Deed(null, priority);
+        case VERB_CANCEL,
+            VERB_HOLD,
+            VERB_RELEASE,
+            VERB_REQUEUE,
+            VERB_FAIL,
+            VERB_UPDATE,
+            VERB_UNSPECIFIED,
+            UNRECOGNIZED ->
+            new Deed(null, null);
+      };
     }
   }
 
-  public static void checkExec(Token token) {
-    if (token.getRole() != Role.ROLE_ADMIN && !token.getMayList().contains(Right.RIGHT_EXEC)) {
-      throw FORBIDDEN.because(
-          ("The token %s lacks the right 'exec'. An admin has it, and can give it with `squall"
-                  + " token create NAME --may exec`.")
-              .formatted(quote(token.getName())));
+  public static void checkSubmit(Token token, String queue, int priority) {
+    require(token, queue, limits -> againstPriority(limits, priority));
+  }
+
+  /** For a job or a sweep, which {@code submitter} made. */
+  public static void check(Token token, Deed deed, String queue, String submitter) {
+    boolean isOwn = Owners.of(submitter).equals(Owners.of(token.getName()));
+    require(
+        token,
+        queue,
+        limits ->
+            isOwn || reachesOthers(limits, deed)
+                ? against(limits, deed)
+                : "may act only on what it submitted, and %s submitted this. Ask them, or an admin"
+                    .formatted(quote(submitter)));
+  }
+
+  /** For a whole queue. Gives the owner to whose jobs the deed is held there, or else "". */
+  public static String checkInQueue(Token token, Deed deed, String queue) {
+    check(token, deed, queue, token.getName());
+    return ownerInQueue(token, deed, queue);
+  }
+
+  /** The same, but it refuses nothing. */
+  public static String ownerInQueue(Token token, Deed deed, String queue) {
+    Predicate<Token> allows = limits -> covers(limits, queue) && against(limits, deed) == null;
+    boolean isHeld =
+        any(token, allows) && !any(token, allows.and(limits -> reachesOthers(limits, deed)));
+    return isHeld ? Owners.of(token.getName()) : "";
+  }
+
+  /** For what affects everybody's jobs, such as to "change a pool". */
+  public static void checkSteering(Token token, String what) {
+    if (!any(
+        token, it -> it.getQueuePrefix().isEmpty() && !it.hasMaxPriority() && !it.getOwnOnly())) {
+      throw FORBIDDEN.because("A limited token cannot " + what + ".");
     }
   }
 
-  public static void checkPriority(Token token, int priority) {
-    if (token.hasMaxPriority() && priority > token.getMaxPriority()) {
-      throw FORBIDDEN.because(
-          "The token %s may give a priority of at most %d, not %d."
-              .formatted(quote(token.getName()), token.getMaxPriority(), priority));
+  public static boolean covers(Token limits, String queue) {
+    return queue.startsWith(limits.getQueuePrefix());
+  }
+
+  private static boolean any(Token token, Predicate<Token> test) {
+    return test.test(token);
+  }
+
+  private static void require(
+      Token token, String queue, Function<Token, @Nullable String> objection) {
+    String why =
+        covers(token, queue)
+            ? objection.apply(token)
+            : "may use only queues that start with %s, and this is in %s"
+                .formatted(quote(token.getQueuePrefix()), quote(queue));
+    if (why != null) {
+      throw FORBIDDEN.because("The token %s %s.".formatted(quote(token.getName()), why));
     }
+  }
+
+  private static boolean reachesOthers(Token limits, Deed deed) {
+    return !limits.getOwnOnly() || deed.right() != null;
+  }
+
+  private static @Nullable String against(Token limits, Deed deed) {
+    if (deed.right() != null && !has(limits, deed.right())) {
+      return "lacks the right '%s'. An admin has it, and can give it with --may %<s"
+          .formatted(Roles.word(deed.right()));
+    }
+    return deed.priority() == null ? null : againstPriority(limits, deed.priority());
+  }
+
+  private static boolean has(Token limits, Right right) {
+    return limits.getRole() == Role.ROLE_ADMIN
+        || limits.getMayList().contains(right)
+        || (right != Right.RIGHT_EXEC && !limits.getOwnOnly());
+  }
+
+  private static @Nullable String againstPriority(Token limits, int priority) {
+    return limits.hasMaxPriority() && priority > limits.getMaxPriority()
+        ? "may give a priority of at most %d, not %d".formatted(limits.getMaxPriority(), priority)
+        : null;
   }
 }

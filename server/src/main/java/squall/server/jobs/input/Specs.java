@@ -85,8 +85,7 @@ public final class Specs {
   }
 
   public static void checkRights(JobSpecOrBuilder complete, Token token) {
-    Rights.checkQueue(token, complete.getQueue());
-    Rights.checkPriority(token, complete.getPriority());
+    Rights.checkSubmit(token, complete.getQueue(), complete.getPriority());
   }
 
   /** Checks what else jobs with the same settings may differ in: name, tags and variables. */

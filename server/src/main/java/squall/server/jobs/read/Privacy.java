@@ -26,6 +26,7 @@ import squall.server.call.Refusal;
 import squall.server.jobs.find.Finder;
 import squall.server.jobs.find.Target;
 import squall.server.jobs.input.Checks;
+import squall.server.jobs.input.Rights;
 import squall.server.store.PartitionRecords;
 
 /**
@@ -39,7 +40,7 @@ public record Privacy(Finder finder) {
   }
 
   static boolean mayRead(Token token, String queue) {
-    return submits(token) && queue.startsWith(token.getQueuePrefix());
+    return submits(token) && Rights.covers(token, queue);
   }
 
   /** A service that no host guards has a caller with no role. */

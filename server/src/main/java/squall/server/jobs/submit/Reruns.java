@@ -44,6 +44,7 @@ import squall.server.jobs.input.Digest;
 import squall.server.jobs.input.FileSettings;
 import squall.server.jobs.input.IdempotencyKeys;
 import squall.server.jobs.input.Rights;
+import squall.server.jobs.input.Rights.Deed;
 import squall.server.jobs.input.Specs;
 import squall.server.jobs.input.SubmittedFiles;
 import squall.server.jobs.read.Privacy;
@@ -217,15 +218,14 @@ record Reruns(Finder finder, Intake intake) {
       spec.setFilesDigest(files.digest());
     }
     FileSettings.replaceInputs(spec, request.getInputsList());
-    Rights.checkQueue(token, spec.getQueue());
-    Rights.checkPriority(token, spec.getPriority());
+    Rights.check(token, Deed.rerun(spec.getPriority()), spec.getQueue(), original.getSubmittedBy());
     Map<String, String> changes = byExactName(request.getSetMap(), original.getSweep());
     var _ =
         Checks.parsed(() -> Table.checkTimeout(changes.getOrDefault(spec.getTimeoutColumn(), "")));
     InlineCode code = new InlineCode(spec.getCommandList(), sweep.getColumnsList());
     Checks.passes(() -> changes.forEach(code::checkValue));
     checkRowSettings(changes, sweep);
-    SweepHeaders.checkRowPriorities(sweep, token);
+    SweepHeaders.checkRowPriorities(sweep, spec.getQueue(), token);
     BatchHeader.Builder header =
         BatchHeader.newBuilder().setSpec(spec).setSweep(sweep.putAllOverrides(changes));
     long added = changes.values().stream().mapToLong(SweepHeaders::bytesInRow).sum();

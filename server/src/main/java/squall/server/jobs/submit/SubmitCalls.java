@@ -142,7 +142,8 @@ public final class SubmitCalls {
             .thenApply(
                 rows -> {
                   rows.describeSettings(header.getSweepBuilder());
-                  SweepHeaders.checkRowPriorities(header.getSweep(), token);
+                  SweepHeaders.checkRowPriorities(
+                      header.getSweep(), header.getSpec().getQueue(), token);
                   return sweep(SweepHeaders.withLargestRow(header, rows.largestRowBytes()), files)
                       .setRowsVersion(rows.version())
                       .build();

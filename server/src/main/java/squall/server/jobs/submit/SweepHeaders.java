@@ -83,9 +83,9 @@ final class SweepHeaders {
   }
 
   /** A row may have no higher priority than its sweep could. */
-  static void checkRowPriorities(SweepDefinitionOrBuilder sweep, Token token) {
+  static void checkRowPriorities(SweepDefinitionOrBuilder sweep, String queue, Token token) {
     if (sweep.hasHighestRowPriority()) {
-      Rights.checkPriority(token, sweep.getHighestRowPriority());
+      Rights.checkSubmit(token, queue, sweep.getHighestRowPriority());
     }
   }
 

@@ -12,6 +12,7 @@ import com.google.protobuf.Message;
 import java.util.Base64;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import squall.api.Action;
@@ -42,6 +43,7 @@ import squall.server.jobs.input.Checks;
 import squall.server.jobs.input.Digest;
 import squall.server.jobs.input.IdempotencyKeys;
 import squall.server.jobs.input.Rights;
+import squall.server.jobs.input.Rights.Deed;
 import squall.server.jobs.input.Specs;
 import squall.server.jobs.read.Privacy;
 import squall.server.objects.ListedFiles;
@@ -78,16 +80,17 @@ public record VisitCalls(FrontParts parts, Finder finder, Machines machines) {
 
   /** The command starts only once it is on record, and is on record only if it may start. */
   public Supplier<CompletableFuture<Visit>> exec(ExecRequest request, Token token) {
-    Rights.checkExec(token);
     JobId id = finder.jobId(request.getId());
     Specs.checkWords(request.getCommandList());
     Checks.atMost("Bytes in a command", request.getSerializedSize(), Limits.PIECE_BYTES);
     ByteString key = key("exec", request, request.getKey(), token);
     return () ->
-        running(id)
+        running(
+                id,
+                job ->
+                    Rights.check(token, Deed.EXEC, job.getSpec().getQueue(), job.getSubmittedBy()))
             .thenCompose(
                 job -> {
-                  Rights.checkQueue(token, job.getSpec().getQueue());
                   TailRequest visit = visitOf(job, key, token);
                   return ask(visit)
                       .thenCompose(_ -> record(id, job, request, visit))
@@ -109,7 +112,7 @@ public record VisitCalls(FrontParts parts, Finder finder, Machines machines) {
             token,
             request.getId(),
             () ->
-                running(id)
+                running(id, _ -> {})
                     .thenCompose(
                         job ->
                             begin(
@@ -141,11 +144,12 @@ public record VisitCalls(FrontParts parts, Finder finder, Machines machines) {
         : new Digest().add(kind).add(token.getName()).add(request).finish();
   }
 
-  private CompletableFuture<Job> running(JobId id) {
+  private CompletableFuture<Job> running(JobId id, Consumer<Job> checkRights) {
     return finder
         .job(id, false)
         .thenApply(
             job -> {
+              checkRights.accept(job);
               if (job.getState() != JobState.JOB_STATE_RUNNING) {
                 throw notRunning(job.getId());
               }

@@ -23,6 +23,7 @@ final class SettingsOnlyCluster implements Cluster {
   volatile boolean hasLeader = true;
   volatile boolean hearsOthers = true;
   volatile boolean hasReplacedVoters;
+  volatile long timeDoubtMs;
   private volatile Map<String, ByteString> heard;
 
   SettingsOnlyCluster(Map<String, ByteString> settings) {
@@ -61,6 +62,11 @@ final class SettingsOnlyCluster implements Cluster {
   @Override
   public Optional<Receipt> receipt(long key) {
     return Optional.empty();
+  }
+
+  @Override
+  public long timeDoubtMs() {
+    return timeDoubtMs;
   }
 
   @Override

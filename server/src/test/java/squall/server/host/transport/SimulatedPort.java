@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
@@ -200,8 +199,8 @@ final class SimulatedPort {
     }
 
     @Override
-    public ByteString asStored() {
-      return ByteString.EMPTY;
+    public Object edition() {
+      return this;
     }
   }
 }
