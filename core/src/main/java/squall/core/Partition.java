@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import squall.api.EndOrder;
@@ -89,6 +90,11 @@ public final class Partition {
   /** The term of the last leader whose roll call it has applied. */
   public long calledInTerm() {
     return state.now.branch().getCalledInTerm();
+  }
+
+  /** Gives it memory for its young jobs' commands. It keeps none until then. */
+  public void cacheCommands(IntSupplier bytes) {
+    state.commands.useRoom(bytes);
   }
 
   /** Tells reads what a new leader's first roll call is about to record. */

@@ -170,6 +170,7 @@ public final class TestPartition {
     this.number = number;
     this.partitions = partitions;
     steady = new Replica();
+    steady.partition.cacheCommands(() -> 1 << 20);
     restless = new Replica();
     follower = new Replica();
   }

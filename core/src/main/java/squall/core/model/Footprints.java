@@ -97,8 +97,13 @@ public final class Footprints {
     return Math.min(CACHE_BYTES, ALL_CACHES_BYTES / partitions);
   }
 
-  /** The same for each of the two that are worth a share of the heap, and grow only with use. */
-  public static int largeCacheBytes(int partitions) {
+  /** What a partition's filter of keys may take. It grows only with use. */
+  public static int keyFilterBytes(int partitions) {
     return (int) (Math.min(Runtime.getRuntime().maxMemory() / 32, 512 << 20) / partitions);
+  }
+
+  /** What each partition may take for its jobs' commands, at a server that leads so many. */
+  public static int commandCacheBytes(int leaders) {
+    return (int) (Math.min(Runtime.getRuntime().maxMemory() / 16, 1 << 30) / leaders);
   }
 }

@@ -73,6 +73,7 @@ public final class State {
   public final PendingQueueActions queueActions;
   public final Batches batches;
   public final OpenBatches openBatches;
+  public final CommandCache commands = new CommandCache();
   public final SingleJobs singles;
   public final Families families;
   public final Queues queues;
@@ -140,7 +141,6 @@ public final class State {
     queueActions = new PendingQueueActions(now, image.getDecreesList());
     batches = new Batches(store, tallies, queueActions, Footprints.cacheBytes(partitions));
     openBatches = new OpenBatches(store, batches);
-    CommandCache commands = new CommandCache(Footprints.largeCacheBytes(partitions));
     singles = new SingleJobs(store, commands);
     records = new Records(store);
     families = new Families(now, batches, records);

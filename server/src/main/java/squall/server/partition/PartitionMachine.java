@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -16,6 +17,7 @@ import org.slf4j.LoggerFactory;
 import squall.core.Partition;
 import squall.core.model.Codecs;
 import squall.core.model.EntryLayout;
+import squall.core.model.Footprints;
 import squall.core.model.Upkeep;
 import squall.core.proto.Hints;
 import squall.core.proto.Query;
@@ -43,6 +45,10 @@ public final class PartitionMachine implements ReplicatedStateMachine {
   private final Comparisons comparisons;
   private final ReadSlices slices;
   private final HeldHints held;
+
+  /** How many partitions this server leads. Only they grant and read, so they share one cache. */
+  private final AtomicInteger leaders;
+
   private @Nullable Ticker ticker;
   private @Nullable RollCaller rollCaller;
 
@@ -54,6 +60,7 @@ public final class PartitionMachine implements ReplicatedStateMachine {
       LongSupplier workersWaitMs,
       Comparisons comparisons) {
     Map<Loop, ReadSlices> slices = new ConcurrentHashMap<>();
+    AtomicInteger leaders = new AtomicInteger();
     return (number, loop, state, log) ->
         new PartitionMachine(
             number,
@@ -61,6 +68,7 @@ public final class PartitionMachine implements ReplicatedStateMachine {
             leaseMs,
             loop,
             slices.computeIfAbsent(loop, ReadSlices::new),
+            leaders,
             diskShort,
             workersWaitMs,
             comparisons);
@@ -83,6 +91,7 @@ public final class PartitionMachine implements ReplicatedStateMachine {
       int leaseMs,
       Loop loop,
       ReadSlices slices,
+      AtomicInteger leaders,
       BooleanSupplier diskShort,
       LongSupplier workersWaitMs,
       Comparisons comparisons) {
@@ -94,6 +103,7 @@ public final class PartitionMachine implements ReplicatedStateMachine {
     this.workersWaitMs = workersWaitMs;
     this.partition = partition;
     this.slices = slices;
+    this.leaders = leaders;
     held = new HeldHints(partition, loop, diskShort, this::answer);
     partition.onLeaseFailure(PartitionMachine::replyFailed);
   }
@@ -226,6 +236,8 @@ public final class PartitionMachine implements ReplicatedStateMachine {
   @Override
   public void lead(Leadership leadership) {
     partition.setLossTerm(leadership.lossTerm());
+    leaders.incrementAndGet();
+    partition.cacheCommands(() -> Footprints.commandCacheBytes(leaders.get()));
     ticker = new Ticker(partition, leadership, loop, comparisons.server(), leaseMs, workersWaitMs);
     ticker.start();
     rollCaller = new RollCaller(leadership, loop, partition.calledInTerm());
@@ -248,6 +260,8 @@ public final class PartitionMachine implements ReplicatedStateMachine {
     if (ticker != null) {
       ticker.stop();
       ticker = null;
+      partition.cacheCommands(() -> 0);
+      leaders.decrementAndGet();
     }
     held.answerAll();
     slices.finishAll(partition);

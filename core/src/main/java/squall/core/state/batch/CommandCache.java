@@ -1,16 +1,19 @@
 package squall.core.state.batch;
 
 import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.longs.Long2IntMap;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /**
  * What is each job's own, for the jobs that were submitted or read last: a single job's record, or
- * a plain job's command. Every grant and every read of a job wants that. They lie end to end in one
- * array, which leaves the collector nothing to copy. That grows up to its limit, and is then
- * written over from its start.
+ * a plain job's command. Every grant and every read of a job wants that. They lie end to end in
+ * blocks, which leaves the collector nothing to copy. The oldest block is written over when there
+ * is no room for another.
  *
  * <p>A value never changes, and nobody asks for that of a deleted job, so none is ever out of date.
  */
@@ -24,34 +27,45 @@ public final class CommandCache {
   /** A larger one would push out too many. */
   private static final int LARGEST_BYTES = 4 << 10;
 
-  private static final int FIRST_BYTES = 2 * LARGEST_BYTES;
-  private static final int NOWHERE = -1;
+  private static final int BLOCK_BYTES = 32 << 10;
+  private static final long NOWHERE = -1;
 
-  private final int mostBytes;
-  private final Long2IntMap places = new Long2IntOpenHashMap();
-  private ByteBuffer ring = ByteBuffer.allocate(0);
+  /** It shrinks in steps, so that no call waits for much of that. */
+  private static final int BLOCKS_FREED_AT_ONCE = 16;
 
-  /** Where the next value goes. */
-  private int next;
+  /** Oldest first. Each one's position is the end of its values. */
+  private final List<ByteBuffer> blocks = new ArrayList<>();
 
-  // What is left of the last round of values lies between these.
-  private int oldest;
-  private int end;
+  /** An address counts the bytes of all blocks before it, dropped ones too. */
+  private Long2LongMap addresses = new Long2LongOpenHashMap();
 
-  public CommandCache(int mostBytes) {
-    this.mostBytes = Math.max(FIRST_BYTES, mostBytes);
-    places.defaultReturnValue(NOWHERE);
+  private long firstAddress;
+  private IntSupplier room = () -> 0;
+  private int mostBlocks;
+
+  /** Starts afresh, with this many bytes to use. It asks again whenever it has filled a block. */
+  public void useRoom(IntSupplier bytes) {
+    room = bytes;
+    mostBlocks = Math.ceilDiv(room.getAsInt(), BLOCK_BYTES);
+    blocks.clear();
+    addresses = new Long2LongOpenHashMap();
   }
 
-  /** The job's value. If it is not here it is loaded, and kept. */
+  /** The job's value. If it is not here it is loaded. It is then kept for a while at least. */
   byte[] get(long batch, int index, Supplier<byte[]> load) {
-    int place = places.get(hash(batch, index));
-    if (place != NOWHERE
-        && ring.getLong(place + BATCH) == batch
-        && ring.getInt(place + INDEX) == index) {
-      byte[] value = new byte[ring.getInt(place + LENGTH)];
-      ring.get(place + HEAD_BYTES, value);
-      return value;
+    long address = addresses.getOrDefault(hash(batch, index), NOWHERE);
+    if (address != NOWHERE) {
+      int number = (int) ((address - firstAddress) / BLOCK_BYTES);
+      ByteBuffer block = blocks.get(number);
+      int at = (int) (address % BLOCK_BYTES);
+      if (block.getLong(at + BATCH) == batch && block.getInt(at + INDEX) == index) {
+        byte[] value = new byte[block.getInt(at + LENGTH)];
+        block.get(at + HEAD_BYTES, value);
+        if (goesSoon(number)) {
+          keep(batch, index, value);
+        }
+        return value;
+      }
     }
     byte[] loaded = load.get();
     keep(batch, index, loaded);
@@ -59,36 +73,38 @@ public final class CommandCache {
   }
 
   void keep(long batch, int index, byte[] value) {
-    if (value.length > LARGEST_BYTES) {
+    if (mostBlocks == 0 || value.length > LARGEST_BYTES) {
       return;
     }
-    makeRoom(HEAD_BYTES + value.length);
-    ring.putLong(next + BATCH, batch)
-        .putInt(next + INDEX, index)
-        .putInt(next + LENGTH, value.length)
-        .put(next + HEAD_BYTES, value);
-    places.put(hash(batch, index), next);
-    next += HEAD_BYTES + value.length;
+    if (blocks.isEmpty() || blocks.getLast().remaining() < HEAD_BYTES + value.length) {
+      addBlock();
+    }
+    ByteBuffer block = blocks.getLast();
+    long address = firstAddress + (blocks.size() - 1L) * BLOCK_BYTES + block.position();
+    addresses.put(hash(batch, index), address);
+    block.putLong(batch).putInt(index).putInt(value.length).put(value);
   }
 
-  private void makeRoom(int bytes) {
-    if (next + bytes > ring.capacity() && ring.capacity() < mostBytes) {
-      int larger = Math.clamp(2L * ring.capacity(), FIRST_BYTES, mostBytes);
-      ring = ByteBuffer.allocate(larger).put(0, ring, 0, next);
-    }
-    if (next + bytes > ring.capacity()) {
-      dropBefore(end);
-      end = next;
-      oldest = 0;
-      next = 0;
-    }
-    dropBefore(Math.min(end, next + bytes));
+  private boolean goesSoon(int block) {
+    return mostBlocks - blocks.size() + block < mostBlocks / 4;
   }
 
-  private void dropBefore(int place) {
-    for (; oldest < place; oldest += HEAD_BYTES + ring.getInt(oldest + LENGTH)) {
-      places.remove(hash(ring.getLong(oldest + BATCH), ring.getInt(oldest + INDEX)), oldest);
+  private void addBlock() {
+    mostBlocks = Math.max(1, Math.ceilDiv(room.getAsInt(), BLOCK_BYTES));
+    for (int i = 0; i < BLOCKS_FREED_AT_ONCE && blocks.size() > mostBlocks; i++) {
+      var _ = dropOldest();
     }
+    blocks.add(blocks.size() < mostBlocks ? ByteBuffer.allocate(BLOCK_BYTES) : dropOldest());
+  }
+
+  private ByteBuffer dropOldest() {
+    ByteBuffer block = blocks.removeFirst();
+    for (int at = 0; at < block.position(); at += HEAD_BYTES + block.getInt(at + LENGTH)) {
+      addresses.remove(
+          hash(block.getLong(at + BATCH), block.getInt(at + INDEX)), firstAddress + at);
+    }
+    firstAddress += BLOCK_BYTES;
+    return block.clear();
   }
 
   private static long hash(long batch, int index) {

@@ -40,7 +40,7 @@ public final class OrderKeys {
     this.store = store;
     this.now = now;
     byte[] table = TableKeys.orderKey(ByteString.EMPTY);
-    filter = new KeyFilter(store, table, Footprints.largeCacheBytes(now.partitions));
+    filter = new KeyFilter(store, table, Footprints.keyFilterBytes(now.partitions));
   }
 
   /** What a repeat gets, or null if the order is new. */
