@@ -2,7 +2,6 @@
 
 import os
 
-from faults.verdicts import KnownIssue
 from faults.workers import WorkerTest
 
 
@@ -35,7 +34,6 @@ class SubmittersTest(WorkerTest):
         sweep = self.one.submitted(*options, f"--sbatch={self.host.folder}/job")
         self.assertIn("saved\n", [self.output(f"{sweep}:{index}") for index in (1, 2)])
 
-    @KnownIssue("kept-times-mislead-make", "make tests the sources that it was given")
     def test_make_builds_the_sources_of_an_input_again(self) -> None:
         self.one.squall("store", "set", f"file://{self.host.new_folder('store')}")
         self.worker()
@@ -52,3 +50,4 @@ class SubmittersTest(WorkerTest):
 
         self.assertEqual(tested("true"), "succeeded")
         self.assertEqual(tested("false"), "failed", "make tests the sources that it was given")
+        self.assertEqual(tested("true"), "succeeded", "and those that the worker has cached")

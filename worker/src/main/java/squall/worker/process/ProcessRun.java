@@ -308,6 +308,12 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
   }
 
   private void launchNow(Lease equipped) {
+    if (!ended) {
+      inputs.date(files, () -> launchDated(equipped), this::end);
+    }
+  }
+
+  private void launchDated(Lease equipped) {
     if (ended) {
       return;
     }

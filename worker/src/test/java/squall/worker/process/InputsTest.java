@@ -66,6 +66,45 @@ class InputsTest extends Bench {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void inputsAreNewerThanWhatASetupOrAnEarlierJobHasBuilt(boolean confined) throws Exception {
+    confine(confined);
+    assertThat(outside("mkdir s; cd s; echo 1 >old; echo 2 >new; touch -d @1000 old; touch -d @1001 new")).isTrue();
+    JobSpec.Builder spec =
+        JobSpec.newBuilder()
+            .addInputs(input("a", "", "new"))
+            .addInputs(input("b", "old", "old"))
+            .setSetupScript("touch built");
+    String build =
+        "B=$SQUALL_SETUP_DIR/built; [ b -nt $B ] && [ a/new -nt b ] && echo stale;"
+            + " touch $B; [ $B -nt a/new ] && echo current";
+
+    for (int job = 0; job < 3; job++) {
+      assertThat(run(script(build).setSpec(spec)).output()).isEqualTo("stale\ncurrent\n");
+    }
+    assertThat(run(script("stat -c %Y b").setSpec(spec.clearSetupScript())).output())
+        .isEqualTo("1000\n");
+    assertThat(store.downloads).hasSize(2);
+  }
+
+  @Test
+  void noJobSeesItsInputsChangeTheirTimesWhenAnotherStarts() throws Exception {
+    assertThat(outside("mkdir s; echo one > s/1")).isTrue();
+    var spec = JobSpec.newBuilder().addInputs(input("v", "", "1")).setSetupScript("true");
+    String watch =
+        "was=$(stat -c %y v/1); echo up; until [ -e $DIR/go ]; do sleep 0.05; done;"
+            + " [ \"$was\" = \"$(stat -c %y v/1)\" ] && cat v/1";
+    Job first = start(script(watch).setSpec(spec)).saying("up");
+    Job second = start(script(watch).setSpec(spec)).saying("up");
+    assertThat(outside("touch go")).isTrue();
+
+    assertThat(first.end().output()).isEqualTo("up\none\n");
+    assertThat(second.end().output()).isEqualTo("up\none\n");
+    assertThat(cached()).hasSize(2);
+    assertThat(store.downloads).hasSize(1);
+  }
+
   @Test
   void aJobThatOnlyClaimsTheDigestOfAnotherQueuesInputGetsNothingFromTheCache() throws Exception {
     assertThat(outside("mkdir s; echo secret > s/1")).isTrue();

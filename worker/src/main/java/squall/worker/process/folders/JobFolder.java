@@ -60,7 +60,7 @@ public record JobFolder(Path root) {
     Files.createDirectory(root);
     Files.createDirectory(exchange());
     user.give(Files.createDirectory(tmp()));
-    ShippedFileCache.layOut(files, work(), user, inputs.newestNs());
+    ShippedFileCache.layOut(files, work(), user, inputs.datingOf(files));
     inputs.layOut(this);
     if (lease.getCheckpoint().getSequence() > 0 && !lease.getCheckpoint().hasObject()) {
       Spawner.writeNew(checkpoint(), lease.getCheckpoint().getData());

@@ -10,9 +10,12 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import squall.api.FileTimes;
 import squall.api.FileTrees;
+import squall.api.StoredFile;
 import squall.client.files.Downloads;
 import squall.client.files.InputFiles;
 import squall.client.files.Transfer;
@@ -41,11 +44,14 @@ public final class InputCache {
    * A digest is only its submitter's claim, and proves no right to the files. Whoever may submit to
    * a queue may read all that its jobs were given.
    */
-  private record Key(String queue, String digest, boolean isFolder, HashCode modesAndTimes) {}
+  private record Content(String queue, String digest, boolean isFolder, HashCode modesAndTimes) {}
+
+  /** Jobs share copy 0. Each of the others serves one job at a time, which may date it anew. */
+  private record Key(Content content, int copy) {}
 
   private final Workspace workspace;
   private final CacheSpace space;
-  private final Turns<Key> turns = new Turns<>();
+  private final Turns<Content> turns = new Turns<>();
   private final Map<Key, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
 
   public InputCache(Workspace workspace, CacheSpace space) {
@@ -53,31 +59,60 @@ public final class InputCache {
     this.space = space;
   }
 
-  /** Returns the input, whole, and keeps it until it is released. */
-  Entry acquire(String queue, InputFiles input, Downloads downloads, Transfer transfer)
+  /**
+   * Returns the input, whole, and keeps it until it is released.
+   *
+   * @param alone no other job gets this copy meanwhile, and its files may have any times
+   */
+  Entry acquire(
+      String queue, InputFiles input, boolean alone, Downloads downloads, Transfer transfer)
       throws IOException {
     Hasher facts = Hashing.sha256().newHasher();
     input.files().forEach(it -> facts.putBoolean(it.getExecutable()).putLong(it.getWrittenNs()));
-    Key key = new Key(queue, input.digest(), input.isFolder(), facts.hash());
-    Entry entry = use(key, input);
-    try (Turns.Turn _ = turns.take(key, transfer)) {
-      if (entry.manifest != null && !entry.isWhole()) {
+    Content content = new Content(queue, input.digest(), input.isFolder(), facts.hash());
+    Entry entry = use(content, alone, input);
+    try (Turns.Turn _ = turns.take(content, transfer)) {
+      while (!isListed(entry) || (entry.manifest != null && !entry.isWhole())) {
         // Mending it would hide the loss from the jobs that use it now.
         unlist(entry);
-      }
-      if (!isListed(entry)) {
         release(entry);
-        entry = use(key, input);
+        entry = use(content, alone, input);
       }
       if (entry.manifest == null) {
-        evict(space.forInputs());
-        requireRoom(entry);
-        entry.fill(input, downloads, transfer);
+        fill(entry, input, downloads, transfer);
       }
       return entry;
     } catch (IOException | RuntimeException e) {
       release(entry);
       throw e;
+    }
+  }
+
+  private void fill(Entry entry, InputFiles input, Downloads downloads, Transfer transfer)
+      throws IOException {
+    Entry twin = useFilledCopy(entry.key.content());
+    try {
+      evict(space.forInputs());
+      requireRoom(entry);
+      if (twin != null && twin.isWhole()) {
+        twin.copyTo(Files.createDirectory(entry.folder).resolve(CONTENT));
+        date(entry.path(), input, LongUnaryOperator.identity());
+      } else {
+        input.download(downloads, entry.folder, CONTENT, transfer);
+      }
+      entry.seal();
+    } finally {
+      if (twin != null) {
+        release(twin);
+      }
+    }
+  }
+
+  /** Gives each file of a copy the time that follows from its `written_ns`. */
+  static void date(Path copy, InputFiles input, LongUnaryOperator times) throws IOException {
+    for (StoredFile file : input.files()) {
+      Path path = input.isFolder() ? copy.resolve(file.getPath()) : copy;
+      FileTimes.restore(path, times.applyAsLong(file.getWrittenNs()));
     }
   }
 
@@ -135,8 +170,23 @@ public final class InputCache {
     return victim;
   }
 
-  private synchronized Entry use(Key key, InputFiles input) {
+  private synchronized @Nullable Entry useFilledCopy(Content content) {
+    for (Entry entry : entries.values()) {
+      if (entry.key.content().equals(content) && entry.manifest != null) {
+        entry.users++;
+        return entry;
+      }
+    }
+    return null;
+  }
+
+  private synchronized Entry use(Content content, boolean alone, InputFiles input) {
+    Key key = new Key(content, alone ? 1 : 0);
     Entry entry = entries.get(key);
+    while (alone && entry != null && entry.users > 0) {
+      key = new Key(content, key.copy() + 1);
+      entry = entries.get(key);
+    }
     if (entry == null) {
       entry = new Entry(key, workspace.newPath("in"), Math.max(LEAST_BYTES, roomFor(input)), input);
       entries.put(key, entry);
@@ -199,11 +249,11 @@ public final class InputCache {
     }
 
     String digest() {
-      return key.digest();
+      return key.content().digest();
     }
 
     boolean isFolder() {
-      return key.isFolder();
+      return key.content().isFolder();
     }
 
     boolean isWhole() {
@@ -211,8 +261,7 @@ public final class InputCache {
       return made != null && made.isWhole();
     }
 
-    private void fill(InputFiles input, Downloads downloads, Transfer transfer) throws IOException {
-      input.download(downloads, folder, CONTENT, transfer);
+    private void seal() throws IOException {
       Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
       try (Stream<Path> tree = Files.walk(path())) {
         for (Path path : (Iterable<Path>) tree::iterator) {
@@ -224,7 +273,7 @@ public final class InputCache {
       manifest = Manifest.of(folder);
     }
 
-    /** For a job that cannot be given a read-only mount, and could otherwise spoil it for all. */
+    /** Also for a job that cannot be given a read-only mount, and could spoil it for all. */
     void copyTo(Path target) throws IOException {
       List<Path> paths;
       try (Stream<Path> tree = Files.walk(path())) {

@@ -16,13 +16,17 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import squall.api.Cause;
 import squall.api.FileTrees;
 import squall.api.ImageName;
 import squall.api.Input;
+import squall.api.JobSpec;
 import squall.api.Lease;
 import squall.api.Outcome;
+import squall.api.StoredFile;
 import squall.client.files.CutOffException;
 import squall.client.files.DamagedObjectException;
 import squall.client.files.Downloads;
@@ -47,7 +51,8 @@ import squall.worker.process.outputs.Output;
 
 /**
  * What one attempt needs from the store before it can start: its inputs, and a large checkpoint. A
- * confined job gets read-only mounts of the cache, and any other gets copies. Lives on the event
+ * confined job gets read-only mounts of the cache, and any other gets copies. A job that may find an
+ * earlier build shares no inputs with others, so that they can get {@link GivenTimes}. Lives on the event
  * loop, except where a method says otherwise.
  */
 public final class JobInputs {
@@ -62,6 +67,12 @@ public final class JobInputs {
   private final Lease lease;
   private final Output output;
   private final boolean mounts;
+  private final boolean mayFindABuild;
+
+  /** The inputs that are to be dated, by where they lie. It is guarded like {@link #entries}. */
+  private final Map<Path, InputFiles> toDate = new LinkedHashMap<>();
+
+  private volatile @Nullable LongUnaryOperator dating;
 
   /** By name. Only the transfer's thread touches it, until that has ended. */
   private final Map<String, InputCache.Entry> entries = new LinkedHashMap<>();
@@ -87,6 +98,9 @@ public final class JobInputs {
     this.lease = lease;
     this.output = output;
     mounts = context.confinement().isInForce();
+    JobSpec spec = lease.getSpec();
+    mayFindABuild =
+        !spec.getCwd().isEmpty() || !spec.getSetupScript().isEmpty() || !spec.getImage().isEmpty();
   }
 
   public boolean areNeeded() {
@@ -111,6 +125,46 @@ public final class JobInputs {
                 it -> download(folder, it),
                 _ -> onEnd(onReady),
                 e -> onEnd(() -> onFailed(e, before, onFailed)));
+  }
+
+  /** Just before the job's start. Runs one of the callbacks, unless it is closed first. */
+  public void date(squall.api.Files shipped, Runnable onReady, Consumer<AttemptResult> onFailed) {
+    if (toDate.isEmpty()) {
+      onReady.run();
+      return;
+    }
+    Path clock = requireNonNull(staging).resolve("clock");
+    MachineHealth.Before before = context.health().before(lease.getJobId());
+    transfer =
+        context
+            .transfers()
+            .download(
+                _ -> dateAll(shipped, clock),
+                _ -> onEnd(onReady),
+                e -> onEnd(() -> onFailed.accept(failure(e, before))));
+  }
+
+  private boolean dateAll(squall.api.Files shipped, Path clock) throws IOException {
+    LongStream ofInputs =
+        toDate.values().stream()
+            .flatMap(it -> it.files().stream())
+            .mapToLong(StoredFile::getWrittenNs);
+    long[] written = LongStream.concat(ofInputs, GivenTimes.of(shipped.getFilesList())).toArray();
+    LongUnaryOperator times = GivenTimes.datingAll(written, clock);
+    for (var input : toDate.entrySet()) {
+      InputCache.date(input.getKey(), input.getValue(), times);
+    }
+    dating = times;
+    return true;
+  }
+
+  /** For the job's shipped files, which must keep their order among its inputs. */
+  public GivenTimes.Rule datingOf(squall.api.Files shipped) {
+    LongUnaryOperator ofAll = dating;
+    return startNs ->
+        ofAll != null
+            ? ofAll
+            : GivenTimes.dating(GivenTimes.of(shipped.getFilesList()), startNs, newestNs());
   }
 
   private void onFailed(IOException e, MachineHealth.Before before, Consumer<AttemptResult> then) {
@@ -164,7 +218,7 @@ public final class JobInputs {
   }
 
   /** When the newest of the files that the job sees was written, or 0. */
-  public long newestNs() {
+  private long newestNs() {
     return entries.entrySet().stream()
         .filter(input -> !ImageName.isArchive(lease.getSpec().getImage(), input.getKey()))
         .mapToLong(input -> input.getValue().newestNs())
@@ -249,11 +303,18 @@ public final class JobInputs {
       fetching = "its input " + input.getName();
       InputFiles files = context.listings().find(lease, input, running);
       neededBytes += InputCache.roomFor(files) * (mounts ? 1 : 2);
+      boolean isDated =
+          mayFindABuild && !ImageName.isArchive(lease.getSpec().getImage(), input.getName());
+      String queue = lease.getSpec().getQueue();
       InputCache.Entry entry =
-          context.inputs().acquire(lease.getSpec().getQueue(), files, downloads, running);
+          context.inputs().acquire(queue, files, isDated && mounts, downloads, running);
       entries.put(input.getName(), entry);
+      Path place = mounts ? entry.path() : folder.resolve(String.valueOf(entries.size() - 1));
       if (!mounts) {
-        entry.copyTo(folder.resolve(String.valueOf(entries.size() - 1)));
+        entry.copyTo(place);
+      }
+      if (isDated) {
+        toDate.put(place, files);
       }
     }
     if (lease.getCheckpoint().hasObject()) {

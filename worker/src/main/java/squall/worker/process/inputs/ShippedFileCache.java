@@ -72,12 +72,8 @@ public final class ShippedFileCache {
     return () -> waiters.remove(waiter);
   }
 
-  /**
-   * Makes a folder that holds the files.
-   *
-   * @param newestInputNs see {@link ShippedTimes}
-   */
-  public static void layOut(Files files, Path folder, JobUser user, long newestInputNs)
+  /** Makes a folder that holds the files. */
+  public static void layOut(Files files, Path folder, JobUser user, GivenTimes.Rule dating)
       throws IOException {
     java.nio.file.Files.createDirectory(folder);
     requireSoundPaths(files, folder);
@@ -86,7 +82,7 @@ public final class ShippedFileCache {
     }
     if (files.getFilesCount() > 0) {
       long startNs = FileTimes.toNs(java.nio.file.Files.getLastModifiedTime(folder));
-      var times = ShippedTimes.of(files.getFilesList(), startNs, newestInputNs);
+      var times = dating.forFolderMadeAt(startNs);
       for (File file : files.getFilesList()) {
         write(file, folder);
         FileTimes.restore(

@@ -8,7 +8,7 @@ import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
 import squall.api.File;
 
-class ShippedTimesTest {
+class GivenTimesTest {
   private static final long SECOND_NS = 1_000_000_000;
   private static final long NOW_NS = 1_800_000_000 * SECOND_NS;
 
@@ -24,7 +24,7 @@ class ShippedTimesTest {
       List<File> files =
           times.stream().map(ns -> File.newBuilder().setWrittenNs(ns).build()).toList();
 
-      LongUnaryOperator dated = ShippedTimes.of(files, startNs, inputNs);
+      LongUnaryOperator dated = GivenTimes.dating(GivenTimes.of(files), startNs, inputNs);
 
       for (long one : times) {
         long newNs = dated.applyAsLong(one);
@@ -34,7 +34,7 @@ class ShippedTimesTest {
               .isEqualTo(Long.compare(one, other));
         }
         if (one > inputNs && inputNs < NOW_NS) {
-          assertThat(startNs - newNs).isBetween(1L, wholeSeconds ? 7 * SECOND_NS : 7_000);
+          assertThat(startNs - newNs).isBetween(1_000_000L, wholeSeconds ? 7 * SECOND_NS : 1_006_000);
           assertThat(!wholeSeconds || newNs % SECOND_NS == 0).isTrue();
         }
       }
