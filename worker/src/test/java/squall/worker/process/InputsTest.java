@@ -70,7 +70,10 @@ class InputsTest extends Bench {
   @ValueSource(booleans = {true, false})
   void inputsAreNewerThanWhatASetupOrAnEarlierJobHasBuilt(boolean confined) throws Exception {
     confine(confined);
-    assertThat(outside("mkdir s; cd s; echo 1 >old; echo 2 >new; touch -d @1000 old; touch -d @1001 new")).isTrue();
+    assertThat(
+            outside(
+                "mkdir s; cd s; echo 1 >old; echo 2 >new; touch -d @1000 old; touch -d @1001 new"))
+        .isTrue();
     JobSpec.Builder spec =
         JobSpec.newBuilder()
             .addInputs(input("a", "", "new"))

@@ -51,9 +51,9 @@ import squall.worker.process.outputs.Output;
 
 /**
  * What one attempt needs from the store before it can start: its inputs, and a large checkpoint. A
- * confined job gets read-only mounts of the cache, and any other gets copies. A job that may find an
- * earlier build shares no inputs with others, so that they can get {@link GivenTimes}. Lives on the event
- * loop, except where a method says otherwise.
+ * confined job gets read-only mounts of the cache, and any other gets copies. A job that may find
+ * an earlier build shares no inputs with others, so that they can get {@link GivenTimes}. Lives on
+ * the event loop, except where a method says otherwise.
  */
 public final class JobInputs {
   private static final String CHECKPOINT = "checkpoint";

@@ -26,7 +26,8 @@ public record SetupScript(
   @Override
   public void layOut(Path folder, Path tmp) throws IOException {
     JobUser user = machine.settings().user();
-    ShippedFileCache.layOut(files, folder, user, ns -> GivenTimes.dating(GivenTimes.of(files.getFilesList()), ns, 0));
+    ShippedFileCache.layOut(
+        files, folder, user, ns -> GivenTimes.dating(GivenTimes.of(files.getFilesList()), ns, 0));
     user.giveAlone(folder);
     user.giveAlone(java.nio.file.Files.createDirectories(tmp));
   }

@@ -34,7 +34,8 @@ class GivenTimesTest {
               .isEqualTo(Long.compare(one, other));
         }
         if (one > inputNs && inputNs < NOW_NS) {
-          assertThat(startNs - newNs).isBetween(1_000_000L, wholeSeconds ? 7 * SECOND_NS : 1_006_000);
+          assertThat(startNs - newNs)
+              .isBetween(1_000_000L, wholeSeconds ? 7 * SECOND_NS : 1_006_000);
           assertThat(!wholeSeconds || newNs % SECOND_NS == 0).isTrue();
         }
       }
