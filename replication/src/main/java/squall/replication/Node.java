@@ -469,6 +469,16 @@ public final class Node implements Cluster {
     return roster.isSlow(self());
   }
 
+  /** Whether it pauses or lacks cores as most servers do not, so that callers should avoid it. */
+  public boolean stutters() {
+    return roster.stutters(self());
+  }
+
+  /** How long it has lately kept work waiting, on average. */
+  public double latenessSeconds() {
+    return roster.pulse(self()).getLateMicros() / 1e6;
+  }
+
   @Override
   public boolean isStarting(String server) {
     return roster.pulse(server).getStarting();
@@ -584,6 +594,7 @@ public final class Node implements Cluster {
     private static final long ROOM_EVERY_MS = 2_000;
 
     private long roomDueMs = Long.MIN_VALUE;
+    private long rounds;
 
     @Override
     public Pulse.Builder describe() {
@@ -625,6 +636,16 @@ public final class Node implements Cluster {
           .setBelowHalfReserve(freeDiskBytes() < reserveBytes / 2)
           .setRoomBytes(retention.roomBytes(reserveBytes))
           .setFreeDiskBytes(freeDiskBytes());
+    }
+
+    @Override
+    public Executor nextReplicaLoop() {
+      return groups.anyLoop(rounds++);
+    }
+
+    @Override
+    public long writeWaitMs() {
+      return storage.log().waitingMs();
     }
 
     @Override

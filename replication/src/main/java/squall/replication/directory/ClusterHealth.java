@@ -18,6 +18,9 @@ import squall.replication.wire.Report;
 
 /** Judges this server and the cluster from the last pulses. It belongs to the control loop. */
 public final class ClusterHealth {
+  /** Longer than one pause keeps a server from leading. */
+  private static final long LASTING_STUTTER_MS = 20_000;
+
   private final String clusterId;
   private final Roster roster;
   private final int partitions;
@@ -222,6 +225,10 @@ public final class ClusterHealth {
             "The disk of server %s is full. It carries on once there is room.".formatted(name));
       } else if (roster.pulse(name).getLackingBytes() > 0) {
         problems.add(describeLack(name));
+      } else if (roster.pulse(name).getStutterMs() >= LASTING_STUTTER_MS) {
+        problems.add(
+            "Server %s keeps pausing or is short of cores, so the others take its partitions and clients. Check what else uses its CPU and its disk. It is taken back once it is well."
+                .formatted(name));
       }
     }
     for (Listing server : roster.directory().getServersList()) {

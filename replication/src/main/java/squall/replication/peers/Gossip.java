@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
@@ -42,6 +43,12 @@ public final class Gossip {
     /** How this server and its replicas are. */
     Pulse.Builder describe();
 
+    /** One of the loops that run replicas, each in turn. */
+    Executor nextReplicaLoop();
+
+    /** How long the log's oldest write has waited. */
+    long writeWaitMs();
+
     void heardPulse(String from);
 
     /** Some server may now have been silent for too long to lead. */
@@ -62,6 +69,8 @@ public final class Gossip {
   private final Owner owner;
   private final Probes probes = new Probes();
   private final SlowServers slowServers;
+  private final Lateness lateness;
+  private final Stutters stutters;
   private final ClusterClock clock;
   private final AtomicBoolean pulseDue = new AtomicBoolean();
   private final Map<String, Long> informedAtMs = new HashMap<>();
@@ -75,6 +84,8 @@ public final class Gossip {
     this.roster = roster;
     this.owner = owner;
     this.slowServers = new SlowServers(roster);
+    this.lateness = new Lateness(loop);
+    this.stutters = new Stutters(roster);
     this.clock = new ClusterClock(loop, roster);
   }
 
@@ -83,6 +94,8 @@ public final class Gossip {
   }
 
   public void tick() {
+    lateness.tick(owner.nextReplicaLoop(), owner.writeWaitMs());
+    loop.schedule(PULSE_MS, this::tick);
     roster.tick(loop.nowMs());
     roster
         .silences()
@@ -99,12 +112,12 @@ public final class Gossip {
       LOG.warn(slow.contains(server) ? "Server {} is slow." : "Server {} is taken back.", server);
     }
     roster.setSlow(slow);
+    judgeStutters();
     pulse();
     // At a fixed moment it could miss, every time, a server that runs for a part of each period.
     loop.schedule(loop.random().nextLong(PULSE_MS), () -> probe(timed));
     checkSpreads();
     informedAtMs.values().removeIf(atMs -> loop.nowMs() - atMs >= RESEND_MS);
-    loop.schedule(PULSE_MS, this::tick);
   }
 
   /** For news that should not wait for the next tick. Any thread may call. */
@@ -237,6 +250,15 @@ public final class Gossip {
     }
   }
 
+  private void judgeStutters() {
+    stutters.tick(lateness.micros());
+    if (stutters.forMs() == PULSE_MS) {
+      LOG.warn("This server pauses or lacks cores, so it leaves leading and callers to others.");
+    } else if (stutters.forMs() == 0 && roster.stutters(roster.self())) {
+      LOG.info("This server takes its share of leading again.");
+    }
+  }
+
   private void changed() {
     owner.rosterChanged();
     pulseSoon();
@@ -298,6 +320,8 @@ public final class Gossip {
             .putAllLosses(roster.losses())
             .putAllDelaysMs(probes.delaysMs())
             .addAllSlowServers(slowServers.vote())
+            .setLateMicros(lateness.micros())
+            .setStutterMs(stutters.forMs())
             .addAllUnheard(roster.unheard())
             .addAllReached(roster.reached());
     clock.describe(pulse);

@@ -352,6 +352,22 @@ public final class Roster {
     return slow.contains(name);
   }
 
+  /** See {@link Stutters}. */
+  public boolean stutters(String name) {
+    return pulse(name).getStutterMs() > 0;
+  }
+
+  /** Whether it stutters, or is so much later than this server that it may be about to say so. */
+  public boolean unsteady(String name) {
+    return stutters(name)
+        || Stutters.isFarLater(pulse(name).getLateMicros(), pulse(self).getLateMicros());
+  }
+
+  /** The fewest that are most of the servers which are meant to run. */
+  int majority() {
+    return (int) names().stream().filter(it -> admitted(it) && !replaced(it)).count() / 2 + 1;
+  }
+
   Set<String> slow() {
     return slow;
   }

@@ -38,19 +38,12 @@ final class SlowServers {
    */
   private static final long REMEMBERED_MS = 60_000;
 
-  /** A server may be quick enough to follow but not to lead, so each relapse doubles this. */
-  private static final long FIRST_PROBATION_MS = 10_000;
-
-  private static final long LONGEST_PROBATION_MS = 320_000;
-
   /** The most after a cut, which says nothing of whether a server is quick enough to lead. */
   private static final long PROBATION_AFTER_A_CUT_MS = 40_000;
 
   private record Link(String one, String other) {}
 
   private record Worst(int delayMs, long atMs) {}
-
-  private record Probation(long lengthMs, long untilMs) {}
 
   private final Roster roster;
   private final Map<Link, Worst> worst = new HashMap<>();
@@ -130,7 +123,7 @@ final class SlowServers {
               .max(Comparator.comparingLong(it -> linksOf(it, rest, slowMs)))
               .orElseThrow());
       Set<String> leftOut = Sets.difference(servers, rest);
-      int barMs = TIMES_SLOWER * slowestAmong(rest, this::worstMs);
+      int barMs = TIMES_SLOWER * Math.max(slowestAmong(rest, this::worstMs), usualLatenessMs(rest));
       if (leftOut.stream().allMatch(server -> linksOf(server, rest, barMs) > 0)) {
         return Set.copyOf(leftOut);
       }
@@ -138,17 +131,17 @@ final class SlowServers {
     return Set.of();
   }
 
-  private void beginProbation(String server) {
-    if (vote.add(server)) {
-      Probation last = probations.get(server);
-      long lengthMs = last == null ? FIRST_PROBATION_MS : 2 * last.lengthMs();
-      long mostMs = cutAtMs.containsKey(server) ? PROBATION_AFTER_A_CUT_MS : LONGEST_PROBATION_MS;
-      restartProbation(server, Math.min(lengthMs, mostMs));
-    }
+  /** Probes that are just short of doing harm count as none, though the servers are crowded. */
+  private int usualLatenessMs(Set<String> servers) {
+    int[] micros = servers.stream().mapToInt(it -> roster.pulse(it).getLateMicros()).sorted().toArray();
+    return micros[micros.length / 2] / 1_000;
   }
 
-  private void restartProbation(String server, long lengthMs) {
-    probations.put(server, new Probation(lengthMs, nowMs + lengthMs));
+  private void beginProbation(String server) {
+    if (vote.add(server)) {
+      long mostMs = cutAtMs.containsKey(server) ? PROBATION_AFTER_A_CUT_MS : Probation.LONGEST_MS;
+      probations.computeIfAbsent(server, _ -> new Probation()).begin(nowMs, mostMs);
+    }
   }
 
   private void reviewProbations(SortedSet<String> servers) {
@@ -160,17 +153,16 @@ final class SlowServers {
       if (roster.silentMs(server) < REMEMBERED_MS
           && !roster.pulse(server).getStarting()
           && linksOf(server, rest, barMs) > 0) {
-        restartProbation(server, probation.lengthMs());
-      } else if (nowMs >= probation.untilMs()) {
+        probation.restart(nowMs);
+      } else if (probation.isOver(nowMs)) {
         vote.remove(server);
       }
     }
-    probations.values().removeIf(past -> nowMs - past.untilMs() > LONGEST_PROBATION_MS);
+    probations.values().removeIf(past -> past.isForgotten(nowMs));
   }
 
   private boolean isMajority(long count) {
-    return 2 * count
-        > roster.names().stream().filter(it -> roster.admitted(it) && !roster.replaced(it)).count();
+    return count >= roster.majority();
   }
 
   /** How many links from a server to these others are slow, and at least this slow. */

@@ -11,7 +11,7 @@ import squall.replication.log.GroupLog;
 /**
  * Passes leadership on: to the preferred leader, or to anyone fit if this server is stopping,
  * leaving, or has a stalled disk, a cut link or a copy that is outvoted, or is slow. A server below
- * its reserve of disk passes it to one with room, and one that is starting to one that is warm. New
+ * its reserve of disk passes it to one with room, one that is starting to one that is warm, and one that stutters to one that is steady. New
  * commands wait while those in the log are answered, so that no caller is left in doubt.
  */
 final class Handover {
@@ -122,12 +122,16 @@ final class Handover {
     } else if (!placed.contains(context.node.self)) {
       return anyOf(roomy.isEmpty() ? fit : roomy);
     }
+    List<FollowerProgress> steady = steady(roomy);
+    if (context.node.roster.stutters(context.node.self) && !steady.isEmpty()) {
+      return anyOf(steady);
+    }
     List<FollowerProgress> warm =
-        roomy.stream().filter(progress -> coldPercent(progress.server()) == 0).toList();
+        steady.stream().filter(progress -> coldPercent(progress.server()) == 0).toList();
     if (context.node.roster.pulse(context.node.self).getStarting() && !warm.isEmpty()) {
       return anyOf(warm);
     }
-    return preferred(crampedMs >= CRAMPED_MS ? fit : roomy).filter(this::isWarmEnough);
+    return preferred(crampedMs >= CRAMPED_MS ? steady(fit) : steady).filter(this::isWarmEnough);
   }
 
   /** Groups go back a few at a time, so that few calls meet code that has never run. */
@@ -155,7 +159,12 @@ final class Handover {
     return heirs.stream().filter(progress -> progress.server().equals(leader)).findFirst();
   }
 
-  private Optional<FollowerProgress> anyOf(List<FollowerProgress> heirs) {
+  private List<FollowerProgress> steady(List<FollowerProgress> heirs) {
+    return heirs.stream().filter(heir -> !context.node.roster.unsteady(heir.server())).toList();
+  }
+
+  private Optional<FollowerProgress> anyOf(List<FollowerProgress> able) {
+    List<FollowerProgress> heirs = steady(able).isEmpty() ? able : steady(able);
     return heirs.isEmpty()
         ? Optional.empty()
         : preferred(heirs).or(() -> Optional.of(heirs.get(context.group % heirs.size())));

@@ -68,10 +68,8 @@ public final class NodeContext {
   final ReplicatedStateMachine.Factory machines;
   final SyncWatermarks marks;
 
-  // The control loop owns these.
+  // The control loop owns it.
   private long steadyFromMs = Long.MIN_VALUE;
-  private long askedAtMs = Long.MAX_VALUE / 2;
-  private long resumedAtMs = Long.MIN_VALUE / 2;
 
   public NodeContext(
       Tuning tuning,
@@ -130,15 +128,10 @@ public final class NodeContext {
   }
 
   /**
-   * Whether others may hand it a group, asked once a pulse. Servers with slow disks, or one that
-   * pauses again and again, would otherwise pass groups to and fro, with an election each time.
+   * Whether others may hand it a group, asked once a pulse. Servers with slow disks would otherwise pass groups to and fro, with an election each time.
    */
   public boolean fitToTakeOver(long nowMs) {
-    boolean paused = nowMs - askedAtMs >= Roster.STALL_MS;
-    boolean stutters = paused && askedAtMs - resumedAtMs < STEADY_MS;
-    resumedAtMs = paused ? nowMs : resumedAtMs;
-    askedAtMs = nowMs;
-    if (stalled() || stutters) {
+    if (stalled()) {
       steadyFromMs = nowMs + STEADY_MS;
     }
     return fit() && nowMs >= steadyFromMs;

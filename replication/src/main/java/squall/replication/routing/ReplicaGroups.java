@@ -103,7 +103,7 @@ public final class ReplicaGroups {
     }
   }
 
-  Loop anyLoop(long seed) {
+  public Loop anyLoop(long seed) {
     return shards.get(Math.floorMod(seed, shards.size())).loop();
   }
 

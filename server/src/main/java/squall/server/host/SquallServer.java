@@ -42,7 +42,7 @@ import squall.server.webhooks.HttpPoster;
 /** One server process: its replicas and its front, on real threads, disks and sockets. */
 public final class SquallServer {
   private static final Logger LOG = LoggerFactory.getLogger(SquallServer.class);
-  private static final long WATCH_MS = 250;
+  private static final long WATCH_MS = 100;
   private static final Pattern CALL_LOOPS = Pattern.compile("front|replicas-.*");
   private static final Duration HAND_OVER = Duration.ofSeconds(3);
   private static final Duration LAST_CALLS = Duration.ofSeconds(2);
@@ -213,7 +213,8 @@ public final class SquallServer {
     api.advertise(node.members().stream().map(Cluster.Member::url).toList());
     api.advertise(
         new Leaders(IntStream.range(0, node.partitions()).mapToObj(node::leadersUrl).toList()));
-    api.setAvoided(shouldBeAvoided());
+    // A stutter is over too soon for a health check, which might have the machine replaced.
+    api.setAvoided(shouldBeAvoided() || node.stutters());
     workersWaitMs = api.workersWaitMs();
     watchDisk();
     String outside = node.whyOutside().orElse("");
