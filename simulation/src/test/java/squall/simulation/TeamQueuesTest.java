@@ -9,15 +9,30 @@ import squall.api.SetTeamRequest;
 import squall.api.Team;
 import squall.simulation.client.Script;
 import squall.simulation.client.SimWorker;
+import squall.simulation.cluster.Setup;
 
 /** How a team's queues share its slots on real workers. */
 final class TeamQueuesTest {
-  private final Lab lab = new Lab(3);
-  private final List<SimWorker> workers = lab.workers(2, 16);
+  private static final int SEEDS = 6;
 
-  /** Each of the seven is due 18 starts in 16 s. See journal/bugs/first-queue-falls-behind.md. */
+  /**
+   * Each of the seven is due 18 starts in 16 s. One run's counts vary by a third, so this takes
+   * their means. See journal/bugs/first-queue-falls-behind.md.
+   */
   @Test
   void theQueueThatCameFirstKeepsItsShare() {
+    List<List<Long>> runs =
+        IntStream.rangeClosed(1, SEEDS)
+            .mapToObj(seed -> startsOnceAllCompete(new Lab(seed, Setup.standard(3))))
+            .toList();
+
+    assertThat(IntStream.range(0, 7).mapToLong(i -> runs.stream().mapToLong(run -> run.get(i)).sum() / SEEDS))
+        .as("mean starts of %s", runs)
+        .allMatch(starts -> starts >= 14);
+  }
+
+  private static List<Long> startsOnceAllCompete(Lab lab) {
+    List<SimWorker> workers = lab.workers(2, 16);
     for (String name : List.of("a", "b")) {
       SetTeamRequest team =
           SetTeamRequest.newBuilder().setName(name).setQueuePrefix(name + "-").build();
@@ -25,24 +40,22 @@ final class TeamQueuesTest {
     }
     lab.sim.runFor(2_000);
     for (int i = 0; i < 7; i++) {
-      fill("a-" + i);
+      fill(lab, "a-" + i);
       lab.sim.runFor(3_000);
     }
-    fill("b-0");
+    fill(lab, "b-0");
     lab.sim.runFor(4_000);
-    List<Long> before = starts();
+    List<Long> before = starts(workers);
     lab.sim.runFor(16_000);
-    List<Long> after = starts();
-
-    List<Long> gained = IntStream.range(0, 7).mapToObj(i -> after.get(i) - before.get(i)).toList();
-    assertThat(gained).as("starts").allMatch(starts -> starts >= 14);
+    List<Long> after = starts(workers);
+    return IntStream.range(0, 7).mapToObj(i -> after.get(i) - before.get(i)).toList();
   }
 
-  private void fill(String queue) {
+  private static void fill(Lab lab, String queue) {
     var _ = lab.submitSweep(900, Script.lasting(2_000), it -> it.getJobBuilder().setQueue(queue));
   }
 
-  private List<Long> starts() {
+  private static List<Long> starts(List<SimWorker> workers) {
     return IntStream.range(0, 7)
         .mapToObj(
             i ->
