@@ -69,8 +69,7 @@ class StutterTest {
     starved.host.setCrowding(_ -> 30);
     cluster.world.runFor(25_000);
 
-    ClusterView view =
-        cluster.await(done -> cluster.leader(0).node().status(Runnable::run, done));
+    ClusterView view = cluster.await(done -> cluster.leader(0).node().status(Runnable::run, done));
     assertThat(view.problems()).singleElement().asString().contains(starved.name + " keeps paus");
     assertThat(view.healthy()).isTrue();
 

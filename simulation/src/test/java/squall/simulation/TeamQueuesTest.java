@@ -26,7 +26,9 @@ final class TeamQueuesTest {
             .mapToObj(seed -> startsOnceAllCompete(new Lab(seed, Setup.standard(3))))
             .toList();
 
-    assertThat(IntStream.range(0, 7).mapToLong(i -> runs.stream().mapToLong(run -> run.get(i)).sum() / SEEDS))
+    assertThat(
+            IntStream.range(0, 7)
+                .mapToLong(i -> runs.stream().mapToLong(run -> run.get(i)).sum() / SEEDS))
         .as("mean starts of %s", runs)
         .allMatch(starts -> starts >= 14);
   }

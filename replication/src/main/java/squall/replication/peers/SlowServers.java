@@ -133,7 +133,8 @@ final class SlowServers {
 
   /** Probes that are just short of doing harm count as none, though the servers are crowded. */
   private int usualLatenessMs(Set<String> servers) {
-    int[] micros = servers.stream().mapToInt(it -> roster.pulse(it).getLateMicros()).sorted().toArray();
+    int[] micros =
+        servers.stream().mapToInt(it -> roster.pulse(it).getLateMicros()).sorted().toArray();
     return micros[micros.length / 2] / 1_000;
   }
 

@@ -11,8 +11,9 @@ import squall.replication.log.GroupLog;
 /**
  * Passes leadership on: to the preferred leader, or to anyone fit if this server is stopping,
  * leaving, or has a stalled disk, a cut link or a copy that is outvoted, or is slow. A server below
- * its reserve of disk passes it to one with room, one that is starting to one that is warm, and one that stutters to one that is steady. New
- * commands wait while those in the log are answered, so that no caller is left in doubt.
+ * its reserve of disk passes it to one with room, one that is starting to one that is warm, and one
+ * that stutters to one that is steady. New commands wait while those in the log are answered, so
+ * that no caller is left in doubt.
  */
 final class Handover {
   /** How long to wait for answers alone, and then for the successor's log. */

@@ -128,7 +128,8 @@ public final class NodeContext {
   }
 
   /**
-   * Whether others may hand it a group, asked once a pulse. Servers with slow disks would otherwise pass groups to and fro, with an election each time.
+   * Whether others may hand it a group, asked once a pulse. Servers with slow disks would otherwise
+   * pass groups to and fro, with an election each time.
    */
   public boolean fitToTakeOver(long nowMs) {
     if (stalled()) {

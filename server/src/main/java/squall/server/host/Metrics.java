@@ -94,7 +94,8 @@ record Metrics(MeterRegistry registry) {
         "Servers that this one has not heard from lately.",
         node::unreachableServers);
     gauge("squall.slow", "1 while the others find it slow.", () -> node.isSlow() ? 1 : 0);
-    gauge("squall.stuttering", "1 while it pauses as others do not.", () -> node.stutters() ? 1 : 0);
+    gauge(
+        "squall.stuttering", "1 while it pauses as others do not.", () -> node.stutters() ? 1 : 0);
     gauge("squall.lateness.seconds", "The mean wait of work here.", node::latenessSeconds);
     gauge("squall.partitions", "Partitions in the cluster.", node::partitions);
     gauge(
