@@ -63,6 +63,7 @@ public final class Worker {
   private long instance;
   private int secret;
   private long gatherMs;
+  private long statusDelayMs = STATUS_DELAY_MS;
   private long lastNewsMs;
   private boolean greeted;
   private boolean quiet;
@@ -239,6 +240,7 @@ public final class Worker {
       greeted = true;
       message.setHello(hello()).setSecret(secret);
     }
+    renewals.ride();
     if (renewals.isDue()) {
       claims.addTo(renewals.send(message.getRenewalBuilder()));
     }
@@ -292,7 +294,7 @@ public final class Worker {
     if (status.toBuilder().setMovable(sentStatus.getMovable()).build().equals(sentStatus)) {
       statusDue.clear();
     } else {
-      statusDue.setUnlessSet(Math.max(STATUS_DELAY_MS, gatherMs));
+      statusDue.setUnlessSet(statusDelayMs);
     }
   }
 
@@ -368,8 +370,9 @@ public final class Worker {
     @Override
     public void onMessage(ServerMessage message) {
       if (message.getRenewEveryMs() > 0) {
-        renewals.setPeriod(message.getRenewEveryMs());
+        renewals.setPace(message.getRenewEveryMs(), message.getRenewWithinMs());
         gatherMs = message.getGatherMs();
+        statusDelayMs = Math.max(STATUS_DELAY_MS, Math.max(gatherMs, message.getRenewWithinMs()));
         claims.speed.setPeriod(message.getSpeedEveryMs());
         claims.sender.setGather(gatherMs);
       }

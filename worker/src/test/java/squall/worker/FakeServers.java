@@ -50,6 +50,7 @@ public final class FakeServers {
   final List<Session> sessions = new ArrayList<>();
   int leaseMs = 30_000;
   int gatherMs;
+  int renewWithinMs;
   long reportDelayMs;
 
   /** No checkpoint that is in the store gets an answer. */
@@ -262,6 +263,7 @@ public final class FakeServers {
       ServerMessage.Builder answer = ServerMessage.newBuilder();
       if (message.hasHello()) {
         answer.setRenewEveryMs(leaseMs / renewalsInLease).setGatherMs(gatherMs);
+        answer.setRenewWithinMs(renewWithinMs);
       }
       message.getInquiriesList().forEach(inquiry -> answer.addFindings(find(inquiry)));
       status = message.hasStatus() ? message.getStatus() : status;

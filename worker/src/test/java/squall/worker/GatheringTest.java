@@ -7,8 +7,11 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.JobState;
 import squall.api.Outcome;
+import squall.api.WorkerMessage;
 
 /** On a large fleet the servers ask workers to say the same in fewer messages. */
 class GatheringTest {
@@ -77,9 +80,11 @@ class GatheringTest {
     assertThat(jobs.get(1).checkpoint.getSequence()).isOne();
   }
 
-  @Test
-  void theWorkersOfADeadServerReturnNoFasterThanTheyRenew() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 7_000})
+  void theWorkersOfADeadServerReturnNoFasterThanTheyRenew(int renewWithinMs) {
     cluster.gatherMs = 5_000;
+    cluster.renewWithinMs = renewWithinMs;
     List<FakeMachine> fleet =
         Stream.generate(() -> new FakeMachine(cluster, 1)).limit(300).toList();
     List<FakeJob> held = cluster.sweep(fleet.size(), 3_600_000);
@@ -111,6 +116,62 @@ class GatheringTest {
 
     assertThat(inFirstSecond).isBetween(1, withinPeriodAndPatience / 3);
     assertThat(cluster.sessions).hasSize(before + withinPeriodAndPatience);
+  }
+
+  @Test
+  void renewalsRideOnSavesAndResultsWhereTheServerAllowsIt() {
+    cluster.gatherMs = 5_000;
+    cluster.renewWithinMs = 7_000;
+    FakeMachine rider = new FakeMachine(cluster, 25);
+    for (int job = 0; job < 25; job++) {
+      var _ = cluster.sweep(1, 40_000 + 1_700 * job);
+    }
+    List<FakeJob> later = cluster.sweep(25, 3_600_000);
+    time.advance(10_000);
+    int before = rider.messages().size();
+    time.advance(80_000);
+    assertThat(later).allMatch(job -> job.epoch == 1);
+    int whileJobsEnd = rider.messages().size() - before;
+    for (int step = 0; step < 500; step++) {
+      FakeJob job = later.get(step % 25);
+      long sequence = step / 25 + 1L;
+      rider.copies.get(25 + step % 25).save("step " + step);
+      time.after(5_010, () -> assertThat(job.checkpoint.getSequence()).isEqualTo(sequence));
+      time.advance(1_200);
+    }
+
+    assertThat(whileJobsEnd).isLessThanOrEqualTo(25 + 7);
+    assertThat(rider.messages().size() - before - whileJobsEnd).isBetween(600 / 7, 600 / 6 + 1);
+    assertThat(later).allMatch(job -> job.epoch == 1 && job.state == JobState.JOB_STATE_RUNNING);
+  }
+
+  @Test
+  void aWaveOfResultsLeavesNoWaveOfRenewalsAndNoGapIsTooLong() {
+    cluster.gatherMs = 5_000;
+    cluster.renewWithinMs = 7_000;
+    List<FakeMachine> fleet =
+        Stream.generate(() -> new FakeMachine(cluster, 1)).limit(300).toList();
+    time.advance(10_000);
+    var _ = cluster.sweep(fleet.size(), 20_000);
+    time.advance(21_000);
+    long busiest = 0;
+    for (int round = 0; round < 10; round++) {
+      List<Long> before = fleet.stream().map(GatheringTest::renewals).toList();
+      for (int step = 0; step < 28; step++) {
+        long sent = fleet.stream().mapToLong(GatheringTest::renewals).sum();
+        time.advance(250);
+        busiest = Math.max(busiest, fleet.stream().mapToLong(GatheringTest::renewals).sum() - sent);
+      }
+      for (int i = 0; i < fleet.size(); i++) {
+        assertThat(renewals(fleet.get(i))).isGreaterThan(before.get(i));
+      }
+    }
+
+    assertThat(busiest).isLessThan(fleet.size() / 4);
+  }
+
+  private static long renewals(FakeMachine machine) {
+    return machine.messages().stream().filter(WorkerMessage::hasRenewal).count();
   }
 
   @Test

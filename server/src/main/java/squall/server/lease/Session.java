@@ -51,6 +51,7 @@ public final class Session implements Pull.Taker, Credits.Asker {
   private long renewedMs = Long.MIN_VALUE / 2;
 
   private int renewEveryMs;
+  private int renewWithinMs;
   private int gatherMs;
   private int speedEveryMs;
   private int inquiries;
@@ -138,6 +139,7 @@ public final class Session implements Pull.Taker, Credits.Asker {
               .collect(toUnmodifiableSet()));
     }
 
+    sessions.busySlots += (long) now.getBusySlots() - status.getBusySlots();
     sessions.statusBytes -= status.getSerializedSize();
     status =
         sessions.statusBytes + now.getSerializedSize() > sessions.inboxLimitBytes
@@ -228,15 +230,18 @@ public final class Session implements Pull.Taker, Credits.Asker {
 
   private void tellPace() {
     if (sessions.renewEveryMs() != renewEveryMs
+        || sessions.renewWithinMs() != renewWithinMs
         || sessions.gatherMs() != gatherMs
         || sessions.speedEveryMs() != speedEveryMs) {
       boolean renewEveryChanged = sessions.renewEveryMs() != renewEveryMs;
       renewEveryMs = sessions.renewEveryMs();
+      renewWithinMs = sessions.renewWithinMs();
       gatherMs = sessions.gatherMs();
       speedEveryMs = sessions.speedEveryMs();
       answers.gatherMs = sessions.answersGatherMs();
       (renewEveryChanged ? answers.soon() : answers.next())
           .setRenewEveryMs(renewEveryMs)
+          .setRenewWithinMs(renewWithinMs)
           .setGatherMs(gatherMs)
           .setSpeedEveryMs(speedEveryMs);
     }
@@ -249,12 +254,21 @@ public final class Session implements Pull.Taker, Credits.Asker {
       sessions.dispatcher.close(pull);
       settled();
     } else if (pull.freeSlots() > 0 || pull.awaitsGrants()) {
-      sessions.dispatcher.open(pull, lapsesAtMs());
+      sessions.dispatcher.open(pull, offerLapsesAtMs());
     }
   }
 
   private long lapsesAtMs() {
-    return renewedMs + renewEveryMs + Math.max(1_000, renewEveryMs * 2L / 5);
+    return renewedMs + Math.max(renewEveryMs, renewWithinMs) + slackMs();
+  }
+
+  /** A job that is granted later to a machine that has vanished would be requeued too late. */
+  long offerLapsesAtMs() {
+    return lapsesAtMs() - Math.max(0, renewWithinMs - renewEveryMs) / 2;
+  }
+
+  private long slackMs() {
+    return Math.max(1_000, renewEveryMs * 2L / 5);
   }
 
   @Override

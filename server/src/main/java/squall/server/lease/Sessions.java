@@ -88,6 +88,9 @@ public final class Sessions {
   /** Of the statuses that sessions keep. They may take as much as the inbox. */
   long statusBytes;
 
+  /** By those statuses. */
+  long busySlots;
+
   BiFunction<Session, Inquiry, CompletableFuture<Finding>> inquiries =
       (_, _) -> new CompletableFuture<>();
 
@@ -116,6 +119,7 @@ public final class Sessions {
   private long slots;
   private long joins;
   private long retirements;
+  private long toldWhereabouts;
   private boolean stopping;
 
   public Sessions(FrontParts parts) {
@@ -160,7 +164,7 @@ public final class Sessions {
 
   private @Nullable Pull pullOf(String machine) {
     Session session = newestByMachine.get(machine);
-    return session != null && session.takesJobs() && session.isAlive(loop.nowMs())
+    return session != null && session.takesJobs() && loop.nowMs() <= session.offerLapsesAtMs()
         ? session.pull()
         : null;
   }
@@ -211,6 +215,7 @@ public final class Sessions {
     } else {
       joins++;
     }
+    session.tellOfStore();
     onJoin.accept(session);
     if (stopping) {
       session.order(Order.ORDER_MOVE);
@@ -222,6 +227,7 @@ public final class Sessions {
     newestByMachine.remove(MachineIds.of(session.hello()), session);
     sliceEnds.forget(session);
     statusBytes -= session.status().getSerializedSize();
+    busySlots -= session.status().getBusySlots();
     count = open.size();
     slots -= session.hello().getSlots();
     noteGone(session);
@@ -262,6 +268,16 @@ public final class Sessions {
   int gatherMs() {
     long steps = 2L * count / Math.max(1, thresholds.manyWorkers());
     return (int) Math.min(renewEveryMs(), steps * GATHER_STEP_MS);
+  }
+
+  /**
+   * How long a worker may put off a renewal, so that it rides on a save or a result. It is 0 while
+   * saves wait less than a period, and while renewals are already as rare as is safe. See
+   * journal/fewer-exchanges.md.
+   */
+  int renewWithinMs() {
+    int everyMs = renewEveryMs();
+    return everyMs == leaseMs / RENEWALS_IN_LEASE && gatherMs() == everyMs ? everyMs * 7 / 5 : 0;
   }
 
   /**
@@ -338,14 +354,16 @@ public final class Sessions {
   }
 
   private void sweep() {
-    long busySlots = all().mapToLong(it -> it.status().getBusySlots()).sum();
     partitions.beat().review(count, slots, Math.clamp(busySlots, 0, slots));
     overload.review(partitions.wasBehindWithin(SWEEP_MS), loop.nowMs());
     reconnects.review(
         cluster.members().stream().filter(Cluster.Member::reachable).count(), count, loop.nowMs());
     absentees.review();
     singleLeases.forgetOld();
-    all().forEach(Session::tellOfStore);
+    if (toldWhereabouts != store.whereabouts()) {
+      toldWhereabouts = store.whereabouts();
+      all().forEach(Session::tellOfStore);
+    }
     if (board.anyStalled()) {
       absentees.suspectAnyone();
     }

@@ -32,6 +32,11 @@ public final class Renewals {
   private final ArrayDeque<Sent> unanswered = new ArrayDeque<>(2);
 
   private long periodMs;
+
+  /** The longest time between two renewals. If that is over the period, they ride on messages. */
+  private long longestGapMs;
+
+  private long sentMs;
   private long nextId = 1;
   private long freshAsOfMs;
 
@@ -66,10 +71,21 @@ public final class Renewals {
     overdue.clear();
   }
 
-  public void setPeriod(long newPeriodMs) {
-    if (newPeriodMs != periodMs) {
-      periodMs = newPeriodMs;
+  /** Takes a server's `renew_every_ms` and `renew_within_ms`. */
+  public void setPace(long everyMs, long withinMs) {
+    long gapMs = Math.max(everyMs, withinMs);
+    if (everyMs != periodMs || gapMs != longestGapMs) {
+      periodMs = everyMs;
+      longestGapMs = gapMs;
       pickPhase();
+    }
+  }
+
+  /** A message is about to go. A renewal joins it, if that is likely to save one of its own. */
+  public void ride() {
+    if (!due && longestGapMs > periodMs && scheduler.nowMs() - sentMs >= periodMs / 2) {
+      due = true;
+      beat.setIn(nextGapMs());
     }
   }
 
@@ -80,9 +96,12 @@ public final class Renewals {
     return nextId;
   }
 
-  /** The time until the next renewal, if messages gather for a whole period. Otherwise 0. */
+  /**
+   * A wait that ends by the next renewal, and differs evenly from machine to machine over a period.
+   * It is 0 unless messages gather for a whole period.
+   */
   public long untilNextMs(long gatherMs) {
-    return gatherMs >= periodMs ? beat.leftMs() : 0;
+    return gatherMs >= periodMs ? beat.leftMs() * periodMs / Math.max(1, longestGapMs) : 0;
   }
 
   public boolean isDue() {
@@ -97,6 +116,7 @@ public final class Renewals {
   /** Notes that a renewal is being sent, and gives it its ID and its date. */
   public Renewal.Builder send(Renewal.Builder renewal) {
     due = false;
+    sentMs = scheduler.nowMs();
     unanswered.add(new Sent(nextId, scheduler.nowMs()));
     overdue.setUnlessSet(overdueMs());
     timeLeadMs.ifPresent(leadMs -> renewal.setDatedMs(scheduler.nowMs() + leadMs));
@@ -170,13 +190,18 @@ public final class Renewals {
       // Machines that were paused together wake together.
       pickPhase();
     } else {
-      beat.setIn(periodMs - beat.lateMs());
+      beat.setIn(nextGapMs() - beat.lateMs());
     }
     renewNow();
   }
 
-  /** It is then kept. Renewals that joined other messages would follow the fleet into waves. */
   private void pickPhase() {
     beat.setIn(1 + scheduler.random().nextLong(periodMs));
+  }
+
+  /** Renewals that ride would follow the fleet into waves, so their gaps vary. */
+  private long nextGapMs() {
+    long spreadMs = (longestGapMs - periodMs) / 2;
+    return longestGapMs - (spreadMs == 0 ? 0 : scheduler.random().nextLong(spreadMs));
   }
 }
