@@ -83,6 +83,28 @@ class FailoverTest {
     assertThat(wires.seen.stream().anyMatch(Wires.Sent::isRealBallot)).isEqualTo(counts);
   }
 
+  @Test
+  void aCandidateThatGetsNoVotesRaisesItsTermOnlyOnceAndDeposesNobody() {
+    SimCluster cluster = SimCluster.of(5, 1, 5, Tuning.DEFAULT);
+    Wires wires = new Wires(cluster.world);
+    cluster.leader(0).losePower();
+    Wires.Sent first = wires.await(Wires.Sent::isRealBallot);
+    Box candidate = cluster.box(first.from());
+    cluster.world.network().isolate(candidate.host);
+    cluster.world.runFor(20_000);
+    Box leader = cluster.leader(0);
+    long before = elections(cluster);
+
+    cluster.world.network().heal();
+    cluster.world.runFor(1_000);
+
+    assertThat(wires.seen)
+        .filteredOn(sent -> sent.from(candidate) && sent.isRealBallot())
+        .allMatch(sent -> sent.message().getTerm() == first.message().getTerm());
+    assertThat(cluster.leader(0)).isEqualTo(leader);
+    assertThat(elections(cluster)).isEqualTo(before);
+  }
+
   private static SimCluster calm(int servers) {
     SimCluster cluster = SimCluster.of(servers, 2 * servers, 3, Tuning.DEFAULT);
     cluster.world.runFor(CALM_MS);

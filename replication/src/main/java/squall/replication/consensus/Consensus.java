@@ -9,6 +9,8 @@ import io.microraft.RaftConfig;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
 import io.microraft.RaftNodeStatus;
+import io.microraft.RaftRole;
+import io.microraft.impl.RaftNodeImpl;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.message.AppendEntriesSuccessResponse;
 import io.microraft.model.message.RaftMessage;
@@ -102,6 +104,7 @@ public final class Consensus {
             loop,
             () -> leads() || owner.mayCampaign(),
             () -> log.termSynced() && !(leader().isEmpty() && owner.prolongElection()),
+            this::giveUpElection,
             this::transferring,
             this::timer);
     node =
@@ -290,6 +293,18 @@ public final class Consensus {
     step();
     if (outcome.isCompletedExceptionally()) {
       throw new IllegalStateException("group " + group + " refused a step", outcome.exceptionNow());
+    }
+  }
+
+  /**
+   * A candidate that has not won begins again with a pre-vote. The library would go straight to the
+   * next term, and one that is cut off or refused would then depose whoever is elected meanwhile.
+   */
+  private void giveUpElection() {
+    RaftNodeImpl library = (RaftNodeImpl) node;
+    if (library.state().role() == RaftRole.CANDIDATE) {
+      library.toFollower(library.state().term());
+      library.runPreVote();
     }
   }
 

@@ -29,6 +29,7 @@ final class LibraryTasks implements RaftNodeExecutor {
   private final BooleanSupplier mayWatch;
   private final BooleanSupplier electionOver;
   private final BooleanSupplier transferring;
+  private final Runnable giveUpElection;
   private final Runnable afterTimer;
   private final Queue<Runnable> ready = new ArrayDeque<>();
 
@@ -41,17 +42,20 @@ final class LibraryTasks implements RaftNodeExecutor {
   /**
    * @param mayWatch whether the library may act on a missing leader or a missing majority
    * @param electionOver whether an election that has timed out may give way to another
+   * @param giveUpElection runs then, in place of the library's task
    * @param transferring whether its one other timer, which repeats a transfer, is still wanted
    */
   LibraryTasks(
       Loop loop,
       BooleanSupplier mayWatch,
       BooleanSupplier electionOver,
+      Runnable giveUpElection,
       BooleanSupplier transferring,
       Runnable afterTimer) {
     this.loop = loop;
     this.mayWatch = mayWatch;
     this.electionOver = electionOver;
+    this.giveUpElection = giveUpElection;
     this.transferring = transferring;
     this.afterTimer = afterTimer;
   }
@@ -72,7 +76,7 @@ final class LibraryTasks implements RaftNodeExecutor {
       case HeartbeatTask _ -> watch(task);
       case PreVoteTimeoutTask _ -> set(task, upToTwice(ELECTION_MS), () -> true, () -> {});
       case LeaderElectionTimeoutTask _ ->
-          awaitVotes(task, ELECTION_MS << Math.min(failedElections++, MOST_DOUBLINGS));
+          awaitVotes(giveUpElection, ELECTION_MS << Math.min(failedElections++, MOST_DOUBLINGS));
       case LeaderBackoffResetTask _, RaftStateSummaryPublishTask _ -> {}
       default -> set(task, unit.toMillis(delay) / LibraryClock.SPEED, transferring, () -> {});
     }
