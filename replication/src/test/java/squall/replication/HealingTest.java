@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -134,6 +135,20 @@ class HealingTest {
   void aSpareIsHealthyOnlyOnceTheLostCopiesAreRebuilt(int size) {
     SimCluster cluster = SimCluster.of(size, 12, 3);
     Box spare = replace(cluster, "c", size);
+
+    cluster.within(30_000, spare.node()::healthy);
+
+    assertThat(spare.view().healthy()).isTrue();
+  }
+
+  /** With these seeds the first such move begins before the last copy is seen to be rebuilt. */
+  @ParameterizedTest
+  @ValueSource(longs = {4, 5, 23})
+  void aMoveThatOnlyEvensOutTheReplicasIsNoLostCopy(long seed) {
+    SimCluster cluster = new SimCluster(seed, Collections.nCopies(5, ""), 12, 3, Tuning.TINY);
+    cluster.boxes().forEach(Box::start);
+    cluster.settle();
+    Box spare = replace(cluster, "c", 5);
 
     cluster.within(30_000, spare.node()::healthy);
 

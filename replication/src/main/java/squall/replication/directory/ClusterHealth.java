@@ -85,7 +85,7 @@ public final class ClusterHealth {
             && roster.names().stream().noneMatch(roster::lost)
             && roster.names().stream().noneMatch(roster::isSlow)
             && groups().allMatch(this::isWhole)
-            && RecoveryState.allSound(roster)
+            && roster.names().stream().filter(roster::reachable).allMatch(this::isSound)
             && roster.names().stream()
                 .map(roster::pulse)
                 .noneMatch(pulse -> pulse.getDiskFull() || !pulse.getDiskFault().isEmpty());
@@ -102,6 +102,25 @@ public final class ClusterHealth {
         problems);
   }
 
+  /** A replica that is only moving in may poll for a moment, and no answer needs it yet. */
+  private boolean isSound(String server) {
+    return roster.pulse(server).getReportsList().stream()
+        .allMatch(
+            report ->
+                switch (RecoveryState.of(report)) {
+                  case RecoveryState.Sound _ -> true;
+                  case RecoveryState.Waiting _ -> isMovingIn(server, report);
+                  default -> false;
+                });
+  }
+
+  private boolean isMovingIn(String server, Report own) {
+    Report leader = roster.leaderReport(own.getGroup());
+    return leader != null
+        && !own.getHoldsData()
+        && !leader.getMembership().getVotersList().contains(server);
+  }
+
   private boolean current(String server, int group) {
     Report leader = roster.leaderReport(group);
     return leader != null
@@ -110,10 +129,17 @@ public final class ClusterHealth {
         && roster.report(server, group).getKeepingUp();
   }
 
+  /** A move that only evens out the replicas takes no copy away before the new one is there. */
   private boolean isWhole(int group) {
-    List<String> placed = roster.placement(group).getServersList();
-    return placed.size() >= roster.wantedVoters(group)
-        && placed.stream().allMatch(server -> current(server, group));
+    Report leader = roster.leaderReport(group);
+    List<String> voters = leader == null ? List.of() : leader.getMembership().getVotersList();
+    return areAllItsCopies(roster.placement(group).getServersList(), group)
+        || (leader != null && roster.staying().containsAll(voters) && areAllItsCopies(voters, group));
+  }
+
+  private boolean areAllItsCopies(List<String> servers, int group) {
+    return servers.size() >= roster.wantedVoters(group)
+        && servers.stream().allMatch(server -> current(server, group));
   }
 
   private boolean balanced() {
