@@ -15,6 +15,9 @@ import squall.replication.wire.CommitPosition;
  * callback runs exactly once, on the executor given, and at the latest when its time is up.
  */
 public interface Cluster {
+  /** The key of the setting that names the region in which leaders belong. */
+  String HOME_REGION = "home-region";
+
   /** This server's name. */
   String self();
 
@@ -23,6 +26,11 @@ public interface Cluster {
 
   /** A guess, good for choosing where to send work. */
   boolean leadsHere(int partition);
+
+  /** How long a command from here takes by distance alone. It is 0 within one region. */
+  default int distanceMs(int partition) {
+    return 0;
+  }
 
   /** The partitions of which this server has a replica. */
   List<Integer> heldHere();

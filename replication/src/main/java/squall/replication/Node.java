@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
@@ -397,6 +398,23 @@ public final class Node implements Cluster {
   @Override
   public boolean leadsHere(int partition) {
     return groups.leads(partition);
+  }
+
+  @Override
+  public int distanceMs(int partition) {
+    return gossip.distances().ofCommandMs(partition);
+  }
+
+  /** Whether the cluster has a home region, and all its leaders are in other regions than this. */
+  public boolean isFarFromLeaders() {
+    List<String> leaders =
+        IntStream.range(0, settings().containsKey(HOME_REGION) ? partitions() : 0)
+            .mapToObj(roster::leaderReport)
+            .filter(Objects::nonNull)
+            .map(Report::getLeader)
+            .toList();
+    return !leaders.isEmpty()
+        && leaders.stream().allMatch(leader -> roster.regions().apart(self(), leader));
   }
 
   @Override

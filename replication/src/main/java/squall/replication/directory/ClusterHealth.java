@@ -134,7 +134,9 @@ public final class ClusterHealth {
     Report leader = roster.leaderReport(group);
     List<String> voters = leader == null ? List.of() : leader.getMembership().getVotersList();
     return areAllItsCopies(roster.placement(group).getServersList(), group)
-        || (leader != null && roster.staying().containsAll(voters) && areAllItsCopies(voters, group));
+        || (leader != null
+            && roster.staying().containsAll(voters)
+            && areAllItsCopies(voters, group));
   }
 
   private boolean areAllItsCopies(List<String> servers, int group) {

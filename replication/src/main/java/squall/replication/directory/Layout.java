@@ -13,17 +13,23 @@ import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import squall.replication.peers.Regions;
 import squall.replication.peers.Roster;
 import squall.replication.wire.Directory;
 import squall.replication.wire.Listing;
 import squall.replication.wire.Placement;
 
 /**
- * Where replicas and leaders should be, and the moves that spread them. Zones come before even
- * counts. The directory's own group is small, and counts toward nobody's load.
+ * Where replicas and leaders should be, and the moves that spread them. Regions come before zones,
+ * and those before even counts. The directory's own group is small, and counts toward nobody's
+ * load.
  */
 final class Layout {
+  /** More than the replicas that can share a zone. */
+  private static final int REGION_OVER_ZONE = 8;
+
   private final int partitions;
+  private final Regions regions;
   private final Map<String, String> zones = new HashMap<>();
   private final List<List<String>> servers = new ArrayList<>();
   private final List<String> leaders = new ArrayList<>();
@@ -40,6 +46,7 @@ final class Layout {
 
   Layout(Directory directory) {
     partitions = directory.getPartitions();
+    regions = new Regions(directory);
     for (Listing server : directory.getServersList()) {
       zones.put(server.getName(), server.getZone());
     }
@@ -88,7 +95,7 @@ final class Layout {
         .toList();
   }
 
-  /** Adds a replica: in a new zone, then on the least loaded, then beside unfamiliar servers. */
+  /** Adds a replica: far from the others, then on the least loaded, then beside strangers. */
   boolean addBest(int group, List<String> candidates) {
     return addBest(group, candidates, "");
   }
@@ -98,37 +105,38 @@ final class Layout {
     Optional<String> best =
         takers(group, candidates).stream()
             .min(
-                Comparator.<String>comparingLong(server -> zoneMatesAfter(group, replaced, server))
+                Comparator.<String>comparingLong(server -> crowding(group, server, replaced))
                     .thenComparingInt(this::load)
                     .thenComparingLong(server -> groupsShared(group, server)));
     best.ifPresent(server -> add(group, server));
     return best.isPresent();
   }
 
-  /** The last of a group's replicas in the zone that has most of them. */
+  /** The last of a group's replicas in the region and zone that have most of them. */
   String leastNeeded(int group) {
     return Collections.max(
-        servers(group).reversed(), Comparator.comparingLong(server -> zoneMates(group, server)));
+        servers(group).reversed(), Comparator.comparingLong(server -> crowding(group, server, "")));
   }
 
   /** Makes the one move among some servers that helps most, and returns its group, or -1. */
   int moveReplica(List<String> among, IntPredicate movable) {
-    record Move(int group, String from, String to, long zoneGain, int loadGain) {}
+    record Move(int group, String from, String to, long spreadGain, int loadGain) {}
     List<Move> moves = new ArrayList<>();
     for (int group = 0; group <= partitions; group++) {
       List<String> held = movable.test(group) ? servers(group) : List.of();
       for (String from : held.stream().filter(among::contains).toList()) {
         for (String to : takers(group, among)) {
-          long matesAfter = zoneMatesAfter(group, from, to);
+          long spreadGain = crowding(group, from, "") - crowding(group, to, from);
           int loadGain = group < partitions ? load(from) - load(to) - 1 : 0;
-          moves.add(new Move(group, from, to, zoneMates(group, from) - matesAfter, loadGain));
+          moves.add(new Move(group, from, to, spreadGain, loadGain));
         }
       }
     }
     Optional<Move> best =
         moves.stream()
-            .filter(move -> move.zoneGain() > 0 || (move.zoneGain() == 0 && move.loadGain() > 0))
-            .max(Comparator.comparingLong(Move::zoneGain).thenComparingInt(Move::loadGain));
+            .filter(
+                move -> move.spreadGain() > 0 || (move.spreadGain() == 0 && move.loadGain() > 0))
+            .max(Comparator.comparingLong(Move::spreadGain).thenComparingInt(Move::loadGain));
     best.ifPresent(
         move -> {
           remove(move.group(), move.from());
@@ -137,16 +145,38 @@ final class Layout {
     return best.map(Move::group).orElse(-1);
   }
 
-  /** Prefers the first of a group's replicas that qualifies and leads least. */
+  /** Prefers the first of a group's replicas that qualifies, is nearest home and leads least. */
   void chooseLeader(int group, Predicate<String> qualifies) {
     servers.get(group).stream()
         .filter(qualifies)
-        .min(Comparator.comparingInt(this::leading))
+        .min(Comparator.comparingInt(regions::rank).thenComparingInt(this::leading))
         .ifPresent(server -> leaders.set(group, server));
   }
 
-  /** Takes one leadership from a server that has two more than another, by a chain of moves. */
+  /** Brings one leadership home, or else evens out those that are as near as they can be. */
   boolean moveLeader(BiPredicate<Integer, String> mayLead) {
+    for (int group = 0; group <= partitions; group++) {
+      if (bringHome(group, mayLead)) {
+        return true;
+      }
+    }
+    return evenOut((group, server) -> isAsNear(group, server) && mayLead.test(group, server));
+  }
+
+  private boolean bringHome(int group, BiPredicate<Integer, String> mayLead) {
+    String before = leader(group);
+    if (servers.get(group).contains(before)) {
+      chooseLeader(group, it -> regions.rank(it) < regions.rank(before) && mayLead.test(group, it));
+    }
+    return !leader(group).equals(before);
+  }
+
+  private boolean isAsNear(int group, String server) {
+    return regions.rank(server) <= regions.rank(leader(group));
+  }
+
+  /** Takes one leadership from a server that has two more than another, by a chain of moves. */
+  private boolean evenOut(BiPredicate<Integer, String> mayLead) {
     List<String> busiestFirst =
         leaders.subList(0, partitions).stream()
             .distinct()
@@ -198,14 +228,19 @@ final class Layout {
     return Collections.frequency(leaders.subList(0, partitions), server);
   }
 
-  private long zoneMates(int group, String server) {
-    return servers.get(group).stream()
-        .filter(other -> !other.equals(server) && sameZone(other, server))
-        .count();
-  }
-
-  private long zoneMatesAfter(int group, String from, String to) {
-    return zoneMates(group, to) - (sameZone(from, to) ? 1 : 0);
+  /**
+   * How close a server is to a group's other replicas, but for one that is leaving. Of regions that
+   * have equally many, the home gets the next. So five replicas lie two at home, and two and one.
+   */
+  private long crowding(int group, String server, String leaving) {
+    long crowding = regions.isAbroad(server) ? REGION_OVER_ZONE : 0;
+    for (String other : servers.get(group)) {
+      if (!other.equals(server) && !other.equals(leaving)) {
+        crowding += regions.together(other, server) ? 2 * REGION_OVER_ZONE : 0;
+        crowding += sameZone(other, server) ? 1 : 0;
+      }
+    }
+    return crowding;
   }
 
   private boolean sameZone(String one, String other) {

@@ -72,6 +72,7 @@ public final class Gossip {
   private final Lateness lateness;
   private final Stutters stutters;
   private final ClusterClock clock;
+  private final Distances distances;
   private final AtomicBoolean pulseDue = new AtomicBoolean();
   private final Map<String, Long> informedAtMs = new HashMap<>();
   private final List<Spread> spreads = new ArrayList<>();
@@ -87,10 +88,15 @@ public final class Gossip {
     this.lateness = new Lateness(loop);
     this.stutters = new Stutters(roster);
     this.clock = new ClusterClock(loop, roster);
+    this.distances = new Distances(roster);
   }
 
   public ClusterClock clock() {
     return clock;
+  }
+
+  public Distances distances() {
+    return distances;
   }
 
   public void tick() {
@@ -106,7 +112,8 @@ public final class Gossip {
     warmUp.advance(PULSE_MS, starting);
     SortedSet<String> timed = timed();
     probes.forgetIf(name -> !roster.admitted(name) || roster.pulse(name).getStarting());
-    probes.tick(timed, loop.nowMs());
+    probes.tick(timed, peer -> roster.regions().apart(roster.self(), peer), loop.nowMs());
+    distances.review();
     Set<String> slow = slowServers.tick(timed);
     for (String server : Sets.symmetricDifference(slow, roster.slow())) {
       LOG.warn(slow.contains(server) ? "Server {} is slow." : "Server {} is taken back.", server);
@@ -318,6 +325,7 @@ public final class Gossip {
             .describe()
             .setDirectoryVersion(roster.directory().getVersion())
             .putAllLosses(roster.losses())
+            .putAllUsualMs(probes.usualMs())
             .putAllDelaysMs(probes.delaysMs())
             .addAllSlowServers(slowServers.vote())
             .setLateMicros(lateness.micros())

@@ -11,10 +11,26 @@ import java.util.function.Predicate;
  * Times the way to each peer. A probe goes as an entry does, through the stream that carries them
  * and one of the peer's replica loops, so it meets whatever holds up a commit but the disk. The
  * control loop owns it.
+ *
+ * <p>A link is judged by how much longer it takes than it usually does, so distance is no fault.
+ * Loss, a queue and a lack of CPU all let some probes through quickly, and so the quickest shows
+ * the distance. See journal/regions.md.
  */
 final class Probes {
-  /** A shorter round trip leaves a call well within 100 ms, and counts as none. */
+  /** A smaller delay leaves a call well within 100 ms, and counts as none. */
   private static final long HARMLESS_MS = 50;
+
+  /** A quicker link is within one region. */
+  private static final long NEAREST_MS = 5;
+
+  /** Any more is a delay, however long it lasts. */
+  private static final long FARTHEST_MS = 150;
+
+  /** The quickest round trip counts for between one and two of these. */
+  private static final int USUAL_FOR_SECONDS = 600;
+
+  /** The same between regions, whose routes do change. */
+  private static final int USUAL_BETWEEN_REGIONS_FOR_SECONDS = 10;
 
   private static final long LONGEST_MS = 1_000;
   private static final int TICKS_IN_SECOND = 10;
@@ -28,6 +44,13 @@ final class Probes {
     final long[] sumsMs = new long[SECONDS];
     long ticks;
     long worstMs;
+    long quickestMs = FARTHEST_MS;
+    long earlierQuickestMs = FARTHEST_MS;
+
+    long usualMs() {
+      long ms = Math.min(quickestMs, earlierQuickestMs);
+      return ms < NEAREST_MS ? 0 : ms;
+    }
   }
 
   private final Map<String, Timing> timings = new TreeMap<>();
@@ -45,6 +68,7 @@ final class Probes {
     Timing timing = timings.get(peer);
     if (timing != null && timing.unanswered.contains(sentAtMs)) {
       timing.worstMs = Math.max(timing.worstMs, nowMs - sentAtMs);
+      timing.quickestMs = Math.min(timing.quickestMs, nowMs - sentAtMs);
       timing.unanswered.removeIf(atMs -> atMs <= sentAtMs);
     }
   }
@@ -58,11 +82,12 @@ final class Probes {
    * Takes a sample of the way to each peer that is being probed. The others' seconds stand still,
    * so that a link which comes and goes is judged by all its last moments.
    */
-  void tick(Collection<String> probed, long nowMs) {
+  void tick(Collection<String> probed, Predicate<String> inOtherRegion, long nowMs) {
     timings.forEach(
         (peer, timing) -> {
           if (probed.contains(peer)) {
             sample(timing, nowMs);
+            age(timing, inOtherRegion.test(peer));
           } else {
             timing.unanswered.clear();
           }
@@ -75,12 +100,33 @@ final class Probes {
       timing.sumsMs[second] = 0;
     }
     Long oldest = timing.unanswered.peek();
-    long sampleMs = Math.max(timing.worstMs, oldest == null ? 0 : nowMs - oldest);
+    long sampleMs =
+        Math.max(timing.worstMs, oldest == null ? 0 : nowMs - oldest) - timing.usualMs();
     timing.sumsMs[second] += sampleMs > HARMLESS_MS ? Math.min(sampleMs, LONGEST_MS) : 0;
     timing.worstMs = 0;
   }
 
-  /** By peer, the mean round trip that several of the last seconds reached, unless that is 0. */
+  private static void age(Timing timing, boolean inOtherRegion) {
+    int seconds = inOtherRegion ? USUAL_BETWEEN_REGIONS_FOR_SECONDS : USUAL_FOR_SECONDS;
+    if (timing.ticks % ((long) seconds * TICKS_IN_SECOND) == 0) {
+      timing.earlierQuickestMs = timing.quickestMs;
+      timing.quickestMs = FARTHEST_MS;
+    }
+  }
+
+  /** By peer, the usual round trip, once it has been probed for a second and unless it is near. */
+  Map<String, Integer> usualMs() {
+    Map<String, Integer> usual = new TreeMap<>();
+    timings.forEach(
+        (peer, timing) -> {
+          if (timing.ticks >= TICKS_IN_SECOND && timing.usualMs() > 0) {
+            usual.put(peer, (int) timing.usualMs());
+          }
+        });
+    return usual;
+  }
+
+  /** By peer, the mean delay that several of the last seconds reached, unless that is 0. */
   Map<String, Integer> delaysMs() {
     Map<String, Integer> delays = new TreeMap<>();
     timings.forEach(

@@ -45,7 +45,8 @@ public final class Roster {
 
   private record Tick(long atMs, long awakeMs) {}
 
-  private record Listed(Directory directory, ImmutableMap<String, Listing> byName) {}
+  private record Listed(
+      Directory directory, ImmutableMap<String, Listing> byName, Regions regions) {}
 
   private final String self;
   private final Map<String, Peer> peers = new ConcurrentHashMap<>();
@@ -76,6 +77,10 @@ public final class Roster {
 
   public Directory directory() {
     return listed.directory();
+  }
+
+  public Regions regions() {
+    return listed.regions();
   }
 
   /** In the directory's order. */
@@ -478,6 +483,6 @@ public final class Roster {
   private static Listed index(Directory directory) {
     var byName = ImmutableMap.<String, Listing>builder();
     directory.getServersList().forEach(listing -> byName.put(listing.getName(), listing));
-    return new Listed(directory, byName.buildOrThrow());
+    return new Listed(directory, byName.buildOrThrow(), new Regions(directory));
   }
 }

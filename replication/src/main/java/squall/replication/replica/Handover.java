@@ -166,8 +166,10 @@ final class Handover {
 
   private Optional<FollowerProgress> anyOf(List<FollowerProgress> able) {
     List<FollowerProgress> heirs = steady(able).isEmpty() ? able : steady(able);
+    List<FollowerProgress> near =
+        context.node.roster.regions().best(heirs, FollowerProgress::server);
     return heirs.isEmpty()
         ? Optional.empty()
-        : preferred(heirs).or(() -> Optional.of(heirs.get(context.group % heirs.size())));
+        : preferred(heirs).or(() -> Optional.of(near.get(context.group % near.size())));
   }
 }

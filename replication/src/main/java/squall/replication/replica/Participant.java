@@ -184,10 +184,11 @@ final class Participant implements Consensus.Owner {
   }
 
   private boolean isFirstHeir() {
-    List<String> heirs =
+    List<String> present =
         log.membership().getVotersList().stream()
             .filter(voter -> context.node.roster.prompt(voter) && !context.isSuspect(voter))
             .toList();
+    List<String> heirs = context.node.roster.regions().best(present, voter -> voter);
     return !heirs.isEmpty() && heirs.get(context.group % heirs.size()).equals(context.node.self);
   }
 

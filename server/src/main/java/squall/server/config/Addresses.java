@@ -51,8 +51,12 @@ public final class Addresses {
   /** The server itself, if all its parts are well formed. They are then safe in paths and TOML. */
   public static Server checked(Server server) {
     checkName("server", server.name());
-    if (!server.zone().isEmpty()) {
-      checkName("zone", server.zone());
+    String zone = server.zone();
+    if (zone.contains("/")) {
+      checkName("region", Server.regionOf(zone));
+    }
+    if (!zone.isEmpty()) {
+      checkName("zone", zone.substring(zone.indexOf('/') + 1));
     }
     checkArgument(
         !isWildcard(ofUrl(server)) && !isWildcard(hostAndPort(server.peerAddress())),

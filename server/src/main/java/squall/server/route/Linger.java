@@ -195,9 +195,12 @@ public final class Linger {
     return crowdMs < SLOWEST_MS || jobsAreShort;
   }
 
-  /** With a quick beat it is the wait for earlier answers that gathers commands. */
-  int entriesInFlight() {
-    return 2 + crowdMs * 2 / 5;
+  /**
+   * With a quick beat it is the wait for earlier answers that gathers commands. None waits for
+   * those that are merely on their way between regions.
+   */
+  int entriesInFlight(int distanceMs) {
+    return 2 + crowdMs * 2 / 5 + distanceMs / callsMs();
   }
 
   private long roundUp(long ms, int everyMs) {

@@ -65,6 +65,7 @@ final class PartitionBatcher {
   private long lastSentMs;
   private long hintsAskedMs;
   private long lastTookMs;
+  private int distanceMs;
   private long pausedUntilMs;
   private long sendAtMs = Long.MAX_VALUE;
 
@@ -148,15 +149,19 @@ final class PartitionBatcher {
     return Math.min(1, Math.max(delay, line.fullness()));
   }
 
-  /** How long the last entry took, or 0 if that says nothing of the partition's present load. */
+  /**
+   * How long the last entry took beyond its distance, or 0 if that says nothing of the partition's
+   * present load.
+   */
   long entryMs() {
     boolean idle = inFlight.isEmpty() && loop.nowMs() - lastSentMs > 2 * lastTookMs;
-    return leaderless || idle ? 0 : lastTookMs;
+    return leaderless || idle ? 0 : Math.max(0, lastTookMs - distanceMs);
   }
 
   /** Called a few times a second. */
   void review() {
     long now = loop.nowMs();
+    distanceMs = cluster.distanceMs(partition);
     dropOverdue(now);
     if (stalled()) {
       hints.stalled(partition);
@@ -219,7 +224,7 @@ final class PartitionBatcher {
 
   /** Makes sure that an entry leaves no later than this line wants one to. */
   private void plan(Waitlist line, long now) {
-    if (!line.canSend() || inFlight.size() >= beat.entriesInFlight()) {
+    if (!line.canSend() || inFlight.size() >= beat.entriesInFlight(distanceMs)) {
       return;
     }
     long dueMs =

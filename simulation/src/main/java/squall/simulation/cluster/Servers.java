@@ -30,7 +30,7 @@ public final class Servers {
   public Servers(Stage stage, @Nullable Backup backup) {
     this.stage = stage;
     List<Server> founders =
-        IntStream.range(0, stage.setup().servers()).mapToObj(n -> listing(nameOf(n))).toList();
+        IntStream.range(0, stage.setup().servers()).mapToObj(this::founder).toList();
     founders.forEach(founder -> create(founder.name(), founders).found(backup));
     stage.world().onHalt(halt -> named(halt.host().address()).halted(halt));
     stage.repeat(SUPERVISE_MS, () -> true, () -> members.forEach(SimServer::supervise));
@@ -120,6 +120,14 @@ public final class Servers {
 
   public static Server listing(String name) {
     return new Server(name, "http://" + name, name, "zone-" + name.charAt(0) % ZONES);
+  }
+
+  private Server founder(int number) {
+    Server usual = listing(nameOf(number));
+    List<String> zones = stage.setup().zones();
+    return zones.isEmpty()
+        ? usual
+        : new Server(usual.name(), usual.url(), usual.peerAddress(), zones.get(number));
   }
 
   private SimServer create(String name, List<Server> seeds) {

@@ -1,13 +1,28 @@
 package squall.simulation.cluster;
 
+import java.util.List;
 import squall.core.model.Footprints;
 import squall.replication.Tuning;
 import squall.server.board.MemoryBudget;
 import squall.server.config.FrontConfig;
 import squall.server.config.Thresholds;
 
-/** How a simulated cluster is founded. */
-public record Setup(int servers, int replicas, int partitions, FrontConfig front, Tuning tuning) {
+/**
+ * How a simulated cluster is founded.
+ *
+ * @param zones of each founder, or empty if servers take three zones in turn
+ */
+public record Setup(
+    int servers,
+    int replicas,
+    int partitions,
+    FrontConfig front,
+    Tuning tuning,
+    List<String> zones) {
+
+  public Setup(int servers, int replicas, int partitions, FrontConfig front, Tuning tuning) {
+    this(servers, replicas, partitions, front, tuning, List.of());
+  }
 
   /** Three servers with the product's own lease, timers and thresholds. */
   public static Setup standard(int partitions) {
@@ -35,6 +50,10 @@ public record Setup(int servers, int replicas, int partitions, FrontConfig front
     return new Setup(count, replicas, partitions, front, tuning);
   }
 
+  public Setup withServersIn(List<String> theirZones, int copies) {
+    return new Setup(theirZones.size(), copies, partitions, front, tuning, theirZones);
+  }
+
   public Setup withLeaseMs(int ms) {
     return withFront(ms, backlogLimit(), bufferBytes(), front.thresholds());
   }
@@ -53,7 +72,7 @@ public record Setup(int servers, int replicas, int partitions, FrontConfig front
   }
 
   public Setup withTuning(Tuning other) {
-    return new Setup(servers, replicas, partitions, front, other);
+    return new Setup(servers, replicas, partitions, front, other, zones);
   }
 
   /**
@@ -87,7 +106,7 @@ public record Setup(int servers, int replicas, int partitions, FrontConfig front
             front.heapBytes(),
             front.heavySaveBytesPerSecond(),
             thresholds);
-    return new Setup(servers, replicas, partitions, other, tuning);
+    return new Setup(servers, replicas, partitions, other, tuning, zones);
   }
 
   /** Otherwise a spread or pooled sweep with settings by row may rightly be refused for good. */
