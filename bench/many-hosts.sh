@@ -4,7 +4,8 @@
 #   many-hosts.sh server K | fleet K | clients K | checker
 #
 # Every host gets the same variables:
-#   CLUSTER   the folder of `squall cluster init`, whose servers are named s1, s2 and so on
+#   CLUSTER   the folder of `squall cluster init`, whose servers are named s1, s2 and so on,
+#             and take three zones in turn
 #   SQUALL_SERVERS   their URLs, in that order
 #   CHECKER   HOST:PORT, where the checker listens
 #   START_AT  when the scenario begins, in Unix time: a minute after the last host is started
@@ -14,6 +15,7 @@
 set -euo pipefail
 
 squall=$(dirname "$0")/../squall
+floor=$(dirname "$0")/host_floor.py
 role=${1:?Give a role: server, fleet, clients or checker}
 run=("${SCENARIO:?}" "--scale=${SCALE:?}" "--start-at=${START_AT:?}")
 IFS=, read -ra servers <<<"${SQUALL_SERVERS:?}"
@@ -33,16 +35,24 @@ part() {
   "$squall" rig part "${run[@]}" "--checker=${CHECKER:?}" "--dir=$RESULTS" "$@"
 }
 
+# The trivial program listens 100 ports above each server.
+floors=()
+for url in "${servers[@]#*://}"; do
+  floors+=("${url%:*}:$((${url##*:} + 100))")
+done
+
 record_counters &
-trap 'kill $!' EXIT
+trap 'jobs -pr | xargs -r kill' EXIT
 
 case $role in
   server)
     cp -a "$CLUSTER/s$2" "$STATE/server"
+    "$floor" serve "${floors[$2 - 1]##*:}" "$STATE" >"$RESULTS/floor" &
     part "--part=server:$2/${#servers[@]}" "--config=$STATE/server/server.toml"
     ;;
   fleet) part "--part=fleet:$2/${FLEET_PARTS:?}" --connections-per-server=1000000 ;;
   clients)
+    (($2 > 1)) || exec "$floor" call "${floors[@]}" >"$RESULTS/floor" &
     # A pause of their own would be counted against the servers. Machines make too much garbage for this.
     export SQUALL_JAVA_OPTS="-XX:-UseG1GC -XX:-UseCompressedOops -XX:+UseZGC -Xmx8g ${SQUALL_JAVA_OPTS:-}"
     part "--part=clients:$2/${CLIENT_PARTS:?}"

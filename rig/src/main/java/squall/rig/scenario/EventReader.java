@@ -143,7 +143,11 @@ final class EventReader {
       case "server_replace" -> Effect.REPLACE;
       case "server_pause" -> Effect.PAUSE;
       case "server_slow" ->
-          table.firstOr("by", "cpu", "link").equals("cpu") ? Effect.SHORT_OF_CPU : Effect.BAD_LINK;
+          switch (table.firstOr("by", "cpu", "link", "pauses")) {
+            case "link" -> Effect.BAD_LINK;
+            case "pauses" -> Effect.STUTTER;
+            default -> Effect.SHORT_OF_CPU;
+          };
       case "server_partition" ->
           table.firstOr("from", "peers", "everyone").equals("peers")
               ? Effect.CUT_FROM_PEERS

@@ -21,6 +21,7 @@ public record ServerFault(long atMs, Target target, Effect effect, long forMs, l
     KILL("killed"),
     PAUSE("paused"),
     SHORT_OF_CPU("left a tenth of its CPU"),
+    STUTTER("paused again and again"),
     BAD_LINK("put on a bad link"),
     CUT_FROM_PEERS("cut off from its peers"),
     CUT_FROM_EVERYONE("cut off from everyone"),
@@ -41,6 +42,11 @@ public record ServerFault(long atMs, Target target, Effect effect, long forMs, l
 
     public boolean isCut() {
       return this == BAD_LINK || this == CUT_FROM_PEERS || this == CUT_FROM_EVERYONE;
+    }
+
+    /** Whether its process is only stopped, and later goes on. */
+    public boolean isPause() {
+      return this == PAUSE || this == SHORT_OF_CPU || this == STUTTER;
     }
 
     boolean losesData() {

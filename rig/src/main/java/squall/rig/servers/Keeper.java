@@ -28,6 +28,9 @@ public final class Keeper implements Actor {
   private static final long REPORT_EVERY_MS = 1000;
   private static final long ASK_EVERY_MS = 200;
 
+  /** Some elect new leaders, and some are too short to. */
+  private static final List<Long> STUTTERS_MS = List.of(250L, 120L, 600L, 180L, 2_000L);
+
   private final ServerProcess server;
   private final Statuses statuses;
   private final List<ServerUrl> urls;
@@ -107,11 +110,13 @@ public final class Keeper implements Actor {
       FileTrees.delete(oldDisk);
     }
     if (fault.effect() == Effect.SHORT_OF_CPU && mine) {
-      byTurns(fault, 90, 10, server::freeze, server::thaw);
+      byTurns(fault, List.of(90L), 10, server::freeze, server::thaw);
+    } else if (fault.effect() == Effect.STUTTER && mine) {
+      byTurns(fault, STUTTERS_MS, 1_500, server::freeze, server::thaw);
     } else if (fault.effect() == Effect.BAD_LINK) {
       byTurns(
           fault,
-          250,
+          List.of(250L),
           150,
           () -> setCut(hit, fault.effect(), true),
           () -> setCut(hit, fault.effect(), false));
@@ -128,13 +133,16 @@ public final class Keeper implements Actor {
   }
 
   /** Stops and goes for as long as a fault lasts, in step with the other keepers. */
-  private void byTurns(ServerFault fault, long stopMs, long goMs, Runnable stop, Runnable go)
+  private void byTurns(ServerFault fault, List<Long> stopsMs, long goMs, Runnable stop, Runnable go)
       throws InterruptedException {
-    for (long atMs = fault.atMs(); atMs < fault.atMs() + fault.forMs(); atMs += stopMs + goMs) {
+    long atMs = fault.atMs();
+    for (int turn = 0; atMs < fault.atMs() + fault.forMs(); turn++) {
       stop.run();
-      clock.sleepUntil(atMs + stopMs);
+      atMs += stopsMs.get(turn % stopsMs.size());
+      clock.sleepUntil(atMs);
       go.run();
-      clock.sleepUntil(atMs + stopMs + goMs);
+      atMs += goMs;
+      clock.sleepUntil(atMs);
     }
   }
 
@@ -154,7 +162,7 @@ public final class Keeper implements Actor {
 
   private synchronized void end(int number, Effect effect, Path oldDisk) throws IOException {
     silenced = false;
-    if (effect == Effect.PAUSE || effect == Effect.SHORT_OF_CPU) {
+    if (effect.isPause()) {
       server.thaw();
     } else if (!effect.isCut()) {
       server.kill();
