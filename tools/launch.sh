@@ -77,6 +77,11 @@ choose_flags() {
       [[ $2 == rig ]] && return
       # A heap fills with garbage to whatever size it is given.
       flags+=(-XX:ErgoHeapSizeLimit=6g)
+      # One that grows or shrinks moves new objects to pages that were never touched, just when the
+      # server is busiest. Pages still take memory only once they are used. See journal/short-pauses.md.
+      flags+=(-XX:InitialRAMPercentage=40 -XX:MaxHeapFreeRatio=100)
+      # Old garbage is collected in many short pauses, and not because code or classes have grown.
+      flags+=(-XX:G1MixedGCCountTarget=32 -XX:SweeperThreshold=50 -XX:MetaspaceSize=128m)
       # Each message changes a few old objects far apart, and the collector scans a card for each.
       flags+=(-XX:GCCardSizeInBytes=128)
       # What outlives one collection mostly outlives many, and each would copy it again.

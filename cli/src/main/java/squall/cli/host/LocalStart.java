@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
 import com.google.common.io.ByteSource;
 import com.google.common.io.MoreFiles;
 import com.google.common.net.HostAndPort;
@@ -16,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +40,11 @@ final class LocalStart {
   private static final Set<String> STORE_KEYS =
       Set.of("AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_SESSION_TOKEN");
   private static final Duration GRACE = Duration.ofSeconds(10);
+  private static final String JAVA_OPTIONS = "SQUALL_JAVA_OPTS";
+
+  /** These servers share their machine, so their heaps take only what they come to need. */
+  private static final String GROWING_HEAP =
+      "-XX:InitialRAMPercentage=0.5 -XX:MaxHeapFreeRatio=70 ";
 
   private final Terminal terminal;
   private final ClusterFolder files;
@@ -201,10 +206,12 @@ final class LocalStart {
     if (!running.isEmpty()) {
       return running.getFirst().pid();
     }
-    Map<String, String> environment =
-        Maps.filterKeys(
-            terminal.environment(),
-            name -> part instanceof LocalCluster.Server || !STORE_KEYS.contains(name));
+    Map<String, String> environment = new HashMap<>(terminal.environment());
+    if (part instanceof LocalCluster.Server) {
+      environment.put(JAVA_OPTIONS, GROWING_HEAP + environment.getOrDefault(JAVA_OPTIONS, ""));
+    } else {
+      environment.keySet().removeAll(STORE_KEYS);
+    }
     Process process = Processes.start(part.command(), Path.of(part.log()), environment);
     started.put(part, process);
     return process.pid();

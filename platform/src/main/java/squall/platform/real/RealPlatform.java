@@ -73,6 +73,8 @@ public final class RealPlatform implements Platform, AutoCloseable {
       throw e;
     }
     restarter = newLoop("restart");
+    Loop heap = newLoop("heap");
+    heap.execute(() -> HeapPages.provideOn(heap));
   }
 
   /** Opens the store of a data folder that no server is using. */

@@ -28,6 +28,12 @@ final class Answers implements ReportListener {
 
   private static final int BUSY_GATHER_MS = 5;
 
+  /**
+   * An answer that gives no job may wait this long for the others. Or a server whose partitions are
+   * slow would send a message for each, and slow them further.
+   */
+  private static final int UNHURRIED_MS = 400;
+
   private final Loop loop;
   private final Linger beat;
   private final StreamObserver<ServerMessage> worker;
@@ -45,6 +51,7 @@ final class Answers implements ReportListener {
 
   private boolean flushQueued;
   private Loop.@Nullable Timer gathering;
+  private long gatheredMs;
   private boolean closed;
 
   Answers(
@@ -77,7 +84,7 @@ final class Answers implements ReportListener {
   }
 
   void add(List<ByteString> granted) {
-    var _ = gather(awaited == 0 || beat.jobsAreShort());
+    var _ = gather(awaited == 0 || beat.jobsAreShort(), gatherMs);
     for (ByteString lease : granted) {
       leases.add(lease);
       leaseBytes += lease.size();
@@ -107,16 +114,29 @@ final class Answers implements ReportListener {
    */
   ServerMessage.Builder answer(boolean urgent) {
     awaited--;
-    return gather(urgent || (awaited == 0 && !awaitsGrants.getAsBoolean() && !beat.jobsAreShort()));
+    boolean isLast = awaited == 0 && !awaitsGrants.getAsBoolean() && !beat.jobsAreShort();
+    boolean isUnhurried = gatherMs > 0 && !beat.jobsAreShort();
+    return gather(urgent || isLast, isUnhurried ? Math.max(gatherMs, UNHURRIED_MS) : gatherMs);
+  }
+
+  /** No lease is on its way any more. */
+  void expectNoLease() {
+    if (awaited == 0 && gathering != null && !beat.jobsAreShort()) {
+      var _ = soon();
+    }
   }
 
   /** The next message, which unless it is ready waits a little for the answers still to come. */
-  private ServerMessage.Builder gather(boolean ready) {
-    if (ready || gatherMs == 0) {
+  private ServerMessage.Builder gather(boolean ready, int waitMs) {
+    if (ready || waitMs == 0) {
       return soon();
     }
-    if (gathering == null) {
-      gathering = loop.schedule(gatherMs, this::flush);
+    if (gathering == null || loop.nowMs() + waitMs < gatheredMs) {
+      if (gathering != null) {
+        gathering.cancel();
+      }
+      gatheredMs = loop.nowMs() + waitMs;
+      gathering = loop.schedule(waitMs, this::flush);
     }
     return next();
   }

@@ -312,6 +312,7 @@ public final class Session implements Pull.Taker, Credits.Asker {
 
   @Override
   public void settled() {
+    answers.expectNoLease();
     if (owesQuiet && !pull.awaitsGrants()) {
       owesQuiet = false;
       answers.soon().setQuiet(true);

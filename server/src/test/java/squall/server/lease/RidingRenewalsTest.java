@@ -8,8 +8,10 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import squall.api.CheckpointRequest;
 import squall.api.FleetRequest;
 import squall.api.JobSpec;
+import squall.api.Lease;
 import squall.api.Limits;
 import squall.api.Offer;
 import squall.api.Renewal;
@@ -26,6 +28,9 @@ import squall.server.config.Thresholds;
 class RidingRenewalsTest {
   private final List<ServerMessage> heard = new ArrayList<>();
 
+  @SuppressWarnings("NullAway.Init")
+  private StreamObserver<WorkerMessage> stream;
+
   @ParameterizedTest
   @CsvSource({"7500, 1", "8100, 0"})
   void anOfferLastsEightSecondsAndItsMachineIsStillCounted(int silentMs, int leases) {
@@ -39,8 +44,7 @@ class RidingRenewalsTest {
             cluster.front(0).jobs()::submit, SubmitRequest.newBuilder().addJobs(job).build());
     cluster.advance(300);
 
-    assertThat(heard.stream().flatMap(it -> EncodedLeases.asReceived(it).getLeasesList().stream()))
-        .hasSize(leases);
+    assertThat(leases()).hasSize(leases);
     assertThat(
             cluster
                 .call(cluster.front(0).fleets()::getFleet, FleetRequest.getDefaultInstance())
@@ -56,6 +60,37 @@ class RidingRenewalsTest {
     assertThat(heard.getFirst().getRenewWithinMs()).isZero();
   }
 
+  @Test
+  void answersShareAMessageThoughOnePartitionIsSlow() {
+    TestCluster cluster = withMachines(5);
+    JobSpec job = JobSpec.newBuilder().addCommand("true").build();
+    for (int key = 0; key < 8; key++) {
+      var request = SubmitRequest.newBuilder().setKey("k" + key).addJobs(job);
+      var _ = cluster.call(cluster.front(0).jobs()::submit, request.build());
+    }
+    stream.onNext(WorkerMessage.newBuilder().setOffer(Offer.newBuilder().setSlots(8)).build());
+    cluster.advance(2_000);
+    WorkerMessage.Builder saves = WorkerMessage.newBuilder();
+    for (Lease lease : leases()) {
+      var save = CheckpointRequest.newBuilder().setId(lease.getJobId()).setEpoch(lease.getEpoch());
+      saves.addReportsBuilder().setId(saves.getReportsCount()).setCheckpoint(save.setSequence(1));
+    }
+    heard.clear();
+    cluster.partition(1).setCommitMs(250);
+
+    stream.onNext(saves.build());
+    cluster.advance(200);
+    assertThat(heard).isEmpty();
+    cluster.advance(200);
+    assertThat(heard).singleElement().matches(message -> message.getAcceptedCount() == 8);
+  }
+
+  private List<Lease> leases() {
+    return heard.stream()
+        .flatMap(message -> EncodedLeases.asReceived(message).getLeasesList().stream())
+        .toList();
+  }
+
   /** The last of them has a free slot, renews once, and is heard. */
   private TestCluster withMachines(int count) {
     Thresholds crowded = new Thresholds(1, 0, 80, 1, 0.4, 0.15, Integer.MAX_VALUE);
@@ -67,17 +102,14 @@ class RidingRenewalsTest {
               cluster, 0, ToyMachine.hello("m" + number, 1).setDedicated(true).putLabels("a", "b"));
     }
     cluster.advance(100);
-    var hello = ToyMachine.hello("silent", 1).setProtocol(Limits.WORK_PROTOCOL);
-    cluster
-        .front(0)
-        .leases()
-        .work(new Ear())
-        .onNext(
-            WorkerMessage.newBuilder()
-                .setHello(hello)
-                .setRenewal(Renewal.newBuilder().setId(1))
-                .setOffer(Offer.newBuilder().setSlots(1))
-                .build());
+    var hello = ToyMachine.hello("silent", 8).setProtocol(Limits.WORK_PROTOCOL);
+    stream = cluster.front(0).leases().work(new Ear());
+    stream.onNext(
+        WorkerMessage.newBuilder()
+            .setHello(hello)
+            .setRenewal(Renewal.newBuilder().setId(1))
+            .setOffer(Offer.newBuilder().setSlots(1))
+            .build());
     cluster.advance(50);
     return cluster;
   }

@@ -1,0 +1,42 @@
+# Fewer exchanges with each machine
+
+## The problem
+
+A machine's message and its answer, an *exchange*, cost a server about 110 µs on a crowded host: 90 on a workers' loop and 20 on the front. What the message holds hardly matters.
+The profile was of one server with 28,000 machines and no callers. On its workers' loops a third was the kernel's sockets, a sixth TLS, a seventh parsing, and the rest Netty's and our own handling. No method had over 2%.
+The same steps take 25 µs in a small program, so most of that time is cache misses: a machine's objects are cold whenever it speaks, and again when it is answered.
+
+So the number of exchanges is the largest lever. Each machine renewed every 5 s on a fixed phase, with its saves, and sent each result in a message of its own.
+
+## The design
+
+The gate on checkpoints is the floor. A save may wait 5 s, and 25 jobs make one every 1.2 s, so a machine must speak every 6.2 s on average.
+
+| Change | |
+|---|---|
+| A renewal rides on any message once half a period has passed. It needs a message of its own only after 6 to 7 s | By arithmetic, 20% fewer exchanges where a machine ends a job every 30 s, and 25% at one every 10 s |
+| That gap is random | A wave of results would otherwise return as a wave of renewals for ever. This is why the phase had been fixed |
+| An offer still lapses 8 s after the last renewal. A machine counts as late after 9 | The 60 s of promise 5 stay as they were |
+| An answer that gives no job waits up to 400 ms for the machine's other answers, not 75 | When partitions were slow, each one's answer left in a message of its own |
+
+The server allows this with `renew_within_ms`, only from 2,500 workers on, and not while it is overloaded, when renewals are 10 s apart anyway. Workers of 0.5.0 keep their phase.
+
+**The price:** in a large fleet a cancel or an order reaches its job within 7 s, not 5. The median save waits about 0.6 s longer, and the longest as long as before.
+
+## What it gained
+
+One server, 24,000 machines and no callers, one run each. The host's speed changed between them, so the replicas' loop is the yardstick.
+
+| | Before | Renewals ride |
+|---|---|---|
+| TCP segments a second | 23,100 | 19,600 |
+| Workers' loops over the replicas' loop | 2.97 | 2.54 |
+| The front's walks over its sessions, in % of a core, which went from three a second to one | 2.5 | 0.5 |
+
+## Not built
+
+| | |
+|---|---|
+| Saves that wait 5.5 s | 7% fewer again, but a fifth of all saves would end within 0.4 s of the gate |
+| Renewals only every 10 s | 3% fewer again. A worker would have less time to get past two dead servers |
+| Answering a message when the next one arrives, while its objects are warm | The gate would then need a message every 3 s |
