@@ -15,7 +15,7 @@ source tools/launch.sh
 source tools/maven.sh
 
 PARTS=(java smoke faults conformance examples python cpython dashboard audit manual tools release
-  monitoring lint selftest issues)
+  kubernetes monitoring lint selftest issues)
 MERGE_PARTS=(java smoke lint issues)
 # Otherwise files would come and go in the folders that the release part is packing.
 export PYTHONDONTWRITEBYTECODE=1
@@ -56,6 +56,16 @@ tool_tests() {
   for program in "${@:2}"; do
     command -v "$program" >/dev/null || skip "the tests that need $program" || return
   done
+}
+
+# Runs the file $1 of the tests of the image and the chart.
+kubernetes_tests() {
+  local program
+  for program in etcd kube-apiserver kube-controller-manager kube-scheduler kubectl helm openssl skopeo umoci nft; do
+    command -v "$program" >/dev/null || skip "this part, which needs $program" || return
+  done
+  [[ $1 != test_pods.py ]] || ((EUID == 0)) || skip "the pods, which need root" || return
+  unittest tools/tests/kubernetes --pattern "$1"
 }
 
 # Runs a command with $PYTHON set to one that has CPython's own tests.
@@ -102,6 +112,7 @@ pieces_of() {
     faults) on_linux python_module faults --list ;;
     conformance) file_names audit/conformance/test_*.py ;;
     python) file_names clients/python/tests/test_*.py ;;
+    kubernetes) file_names tools/tests/kubernetes/test_*.py ;;
     audit) file_names audit/tests/test_*.py ;;
     *) echo ;;
   esac
@@ -131,6 +142,7 @@ run_piece() {
     faults) python_module faults --exact "$2" ;;
     dashboard) tools/web/test.sh ;;
     release) on_linux tools/test-release.sh ;;
+    kubernetes) on_linux kubernetes_tests "$2" ;;
     lint) tools/lint.sh ;;
   esac
 }

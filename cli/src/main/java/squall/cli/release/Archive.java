@@ -13,23 +13,40 @@ import squall.api.Release;
 import squall.cli.Commands;
 
 /**
- * Makes one release archive.
+ * Lays out one edition of a release, and packs it as an archive or an image.
  *
  * @param build the folder of the running build
  * @param scratch an empty folder to work in
  */
 record Archive(Edition edition, Processor processor, Path checkout, Path build, Path scratch) {
-  /** Returns the archive, which is still in the scratch folder. */
-  Path make() throws IOException, InterruptedException {
+  void layOut() throws IOException, InterruptedException {
     copyJars();
     removeOtherCommands();
     copyLauncher();
     linkRuntime();
     makeCaches();
     copyExtras();
+  }
+
+  /** Returns the archive, which is still in the scratch folder. */
+  Path pack() throws IOException, InterruptedException {
     Path archive = scratch.resolve(name() + ".tar.gz");
     run("tar", "-czf", archive, "--owner=0", "--group=0", "--mode=a+rX,go-w", name());
     return archive;
+  }
+
+  /**
+   * Returns what the user should know of the image. This changes the Java runtime's settings, so it
+   * comes after {@link #pack}.
+   */
+  String packImage(Path file) throws IOException, InterruptedException {
+    return run(
+        checkout.resolve("tools/make-image.sh").toString(),
+        System.getProperty("java.home"),
+        root(),
+        Release.VERSION,
+        processor.inImages(),
+        file);
   }
 
   private String name() {

@@ -7,6 +7,7 @@ import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -22,12 +23,19 @@ import squall.cli.Terminal;
       "Build the release archives for this kind of machine, and print their paths.",
       "Each has its own Java runtime. The smaller one is for workers and clients."
     },
-    footer = "  ./squall package --out /tmp/release")
+    footer = {"  ./squall package --out /tmp/release", "  ./squall package --image squall.tar"})
 final class PackageCommand implements Callable<Integer> {
   private final Terminal terminal;
 
   @Option(names = "--out", paramLabel = "DIR", description = "Default: dist, in the checkout.")
   private @Nullable Path out;
+
+  @Option(
+      names = "--image",
+      paramLabel = "FILE",
+      description =
+          "Write a container image as an OCI archive. With --out, write the archives too.")
+  private @Nullable Path image;
 
   PackageCommand(Terminal terminal) {
     this.terminal = terminal;
@@ -41,15 +49,31 @@ final class PackageCommand implements Callable<Integer> {
     }
     Processor processor = Processor.ofThisMachine();
     Path build = Path.of(System.getProperty("java.class.path")).resolveSibling("..").normalize();
+    Path imageFile = image == null ? null : image.toAbsolutePath();
     Path folder = out == null ? checkout.resolve("dist") : out.toAbsolutePath();
-    if (Files.exists(folder) && !Files.isDirectory(folder)) {
+    boolean wantsArchives = imageFile == null || out != null;
+    if (wantsArchives && Files.exists(folder) && !Files.isDirectory(folder)) {
       throw CliException.usage("%s is a file. Give --out a folder.", folder);
     }
-    Path scratch = Files.createTempDirectory(Files.createDirectories(folder), ".unfinished-");
+    if (imageFile != null && (Files.isDirectory(imageFile) || imageFile.equals(folder))) {
+      throw CliException.usage("%s is a folder. Give --image a file, such as squall.tar.", image);
+    }
+    Path beside = imageFile == null ? folder : imageFile.resolveSibling("");
+    Path scratch =
+        Files.createTempDirectory(Files.createDirectories(beside), ".unfinished-").toRealPath();
     try {
-      for (Edition edition : Edition.values()) {
-        terminal.note("Making the " + edition.title() + " archive...");
-        publish(new Archive(edition, processor, checkout, build, scratch).make(), folder);
+      for (Edition edition : wantsArchives ? List.of(Edition.values()) : List.of(Edition.FULL)) {
+        terminal.note("Making " + edition.title() + "...");
+        Archive archive = new Archive(edition, processor, checkout, build, scratch);
+        archive.layOut();
+        if (wantsArchives) {
+          publish(archive.pack(), Files.createDirectories(folder));
+        }
+        if (imageFile != null && edition == Edition.FULL) {
+          Path made = scratch.resolve("image.tar");
+          archive.packImage(made).lines().forEach(terminal::warn);
+          terminal.println(Files.move(made, imageFile, REPLACE_EXISTING).toString());
+        }
       }
     } finally {
       FileTrees.delete(scratch);

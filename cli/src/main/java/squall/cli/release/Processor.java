@@ -4,17 +4,19 @@ import squall.cli.CliException;
 
 /** The kind of Linux machine that an archive is for, and how libraries spell it. */
 enum Processor {
-  X86_64("x86_64", "x86_64", "linux64"),
-  AARCH64("aarch64", "aarch_64", "linux-aarch64");
+  X86_64("x86_64", "x86_64", "linux64", "amd64"),
+  AARCH64("aarch64", "aarch_64", "linux-aarch64", "arm64");
 
   private final String title;
   private final String netty;
   private final String rocksDb;
+  private final String oci;
 
-  Processor(String title, String netty, String rocksDb) {
+  Processor(String title, String netty, String rocksDb, String oci) {
     this.title = title;
     this.netty = netty;
     this.rocksDb = rocksDb;
+    this.oci = oci;
   }
 
   /** The Java runtime and its cache can be made only for the machine that makes them. */
@@ -31,6 +33,10 @@ enum Processor {
 
   String platform() {
     return "linux-" + title;
+  }
+
+  String inImages() {
+    return oci;
   }
 
   boolean needsJar(String name) {
