@@ -151,6 +151,7 @@ void follow(int number, String cursor) {
             .setSelector(Selector.newBuilder().setQueue("q" + number % QUEUES))
             .setFromNow(cursor.isEmpty())
             .setCursor(cursor)
+            .setAcceptsDeflated(true)
             .setWaitMs(1_000);
     clients
         .get(number % CALLERS)

@@ -46,6 +46,17 @@ public final class Outputs {
         : inflate(result.getDeflatedOutput()).orElseThrow().toStringUtf8();
   }
 
+  /** The same job, with its result's output as text. */
+  public static Job expanded(Job job) {
+    if (!job.getResult().hasDeflatedOutput()) {
+      return job;
+    }
+    ByteString output = inflate(job.getResult().getDeflatedOutput()).orElse(ByteString.EMPTY);
+    return job.toBuilder()
+        .setResult(job.getResult().toBuilder().clearDeflatedOutput().setOutputBytes(output))
+        .build();
+  }
+
   /** Empty unless it is whole, and expands to UTF-8 within the limit on output. */
   public static Optional<ByteString> inflate(ByteString deflated) {
     return inflateIntoBuffer(deflated)

@@ -1,5 +1,7 @@
 package squall.client;
 
+import squall.api.Outputs;
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import java.time.Duration;
 import java.util.List;
@@ -35,11 +37,13 @@ public final class Follower {
             .setCursor(cursor)
             .setWaitMs(Ints.saturatedCast(Math.max(0, wait.toMillis())))
             .setPageSize(PAGE_JOBS)
+            .setAcceptsDeflated(true)
             .build();
     FollowReply reply = client.call(JobsGrpc.getFollowMethod(), request);
     cursor = reply.getCursor();
     behind = reply.getBehind();
-    return reply.getJobsList();
+    // Each only as it is taken, since a page of long outputs could expand to hundreds of megabytes.
+    return Lists.transform(reply.getJobsList(), Outputs::expanded);
   }
 
   /** Whether more jobs may have ended than the polls have given, though the last gave none. */

@@ -1,5 +1,6 @@
 package squall.client;
 
+import squall.api.Outputs;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import io.grpc.MethodDescriptor;
@@ -193,7 +194,18 @@ public final class SquallClient implements AutoCloseable {
   }
 
   public CompletableFuture<Job> jobAsync(String id) {
-    return callAsync(JobsGrpc.getGetJobMethod(), jobRequest(id));
+    JobRequest request = jobRequest(id).toBuilder().setAcceptsDeflated(true).build();
+    CompletableFuture<Job> answer = callAsync(JobsGrpc.getGetJobMethod(), request);
+    // A plain dependant would wrap the failure, and would not pass a cancel on.
+    CompletableFuture<Job> expanded = new CompletableFuture<>();
+    CompletableFuture<?> unusedPassing =
+        answer.handle(
+            (job, failure) ->
+                failure == null
+                    ? expanded.complete(Outputs.expanded(job))
+                    : expanded.completeExceptionally(failure));
+    CompletableFuture<?> unusedCancel = expanded.handle((job, failure) -> answer.cancel(false));
+    return expanded;
   }
 
   public Job job(String id) {

@@ -1,5 +1,11 @@
 package squall.client;
 
+import org.junit.jupiter.api.Test;
+import squall.api.Result;
+import squall.api.Outputs;
+import squall.api.JobRequest;
+import squall.api.Job;
+import squall.api.CompleteRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -27,6 +33,32 @@ class FollowerTest {
       assertThat(server.received(FollowRequest.class))
           .map(FollowRequest::getWaitMs)
           .containsOnly(sentMs);
+    }
+  }
+
+  @Test
+  void outputsTravelCompressedAndAreGivenAsText() throws IOException {
+    String output = "all is well\n".repeat(500);
+    CompleteRequest.Builder sent = CompleteRequest.newBuilder();
+    Outputs.put(sent, output);
+    Job job =
+        Job.newBuilder()
+            .setResult(Result.newBuilder().setDeflatedOutput(sent.getDeflatedOutput()))
+            .build();
+    Job plain = Job.newBuilder().setResult(Result.newBuilder().setOutput(output)).build();
+    try (FakeServer server = new FakeServer();
+        SquallClient client =
+            SquallClient.connect(ConnectionSettings.of(server.url().toString(), "secret"))) {
+      server.on(
+          JobsGrpc.getFollowMethod(),
+          _ -> FollowReply.newBuilder().addJobs(job).addJobs(plain).build());
+      server.on(JobsGrpc.getGetJobMethod(), _ -> job);
+
+      assertThat(client.follow(Selector.getDefaultInstance()).poll(Duration.ZERO))
+          .containsExactly(plain, plain);
+      assertThat(client.job("j1")).isEqualTo(plain);
+      assertThat(server.received(FollowRequest.class)).allMatch(FollowRequest::getAcceptsDeflated);
+      assertThat(server.received(JobRequest.class)).allMatch(JobRequest::getAcceptsDeflated);
     }
   }
 }

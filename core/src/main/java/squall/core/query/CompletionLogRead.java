@@ -59,9 +59,8 @@ final class CompletionLogRead extends Read {
     this.state = state;
     scope = query.getScope();
     selection = rowFilters.selection(scope.getFilter());
-    page =
-        new JobPage(
-            reply, new JobViews(state), query.getLimit(), query.getLimitBytes(), query.getBrief());
+    JobViews views = new JobViews(state, query.getDeflated());
+    page = new JobPage(reply, views, query.getLimit(), query.getLimitBytes(), query.getBrief());
     encoded = query.getEncoded();
     boolean fromNow = Long.compareUnsigned(query.getPosition(), state.journalEnd()) > 0;
     boolean given = query.hasRunsEnd() && !fromNow;

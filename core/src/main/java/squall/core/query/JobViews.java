@@ -63,6 +63,7 @@ public final class JobViews {
       List.of("sh", "-c", "echo 'squall: not run again, as a user has failed it.'; exit 1");
 
   private final PartitionView state;
+  private final boolean deflated;
 
   /** Of recent leases, by their batch. Only the first place takes large ones. */
   private final @Nullable SharedPart[] recent = new SharedPart[RECENT_BATCHES];
@@ -73,7 +74,13 @@ public final class JobViews {
   private record SharedPart(long batch, int priority, JobChanges changes, ByteString bytes) {}
 
   public JobViews(PartitionView state) {
+    this(state, false);
+  }
+
+  /** With {@code deflated}, a result's output is left compressed if it is stored so. */
+  JobViews(PartitionView state, boolean deflated) {
     this.state = state;
+    this.deflated = deflated;
   }
 
   /** Every replica works it out, without building the lease. Earlier releases left out columns. */
@@ -413,8 +420,12 @@ public final class JobViews {
             .setOutcome(verdict.getOutcome())
             .setExitCode(verdict.getExitCode())
             .setFinallyFailed(verdict.getFinallyFailed())
-            .addAllKilledProcesses(verdict.getKilledProcessesList())
-            .setOutputBytes(output(verdict));
+            .addAllKilledProcesses(verdict.getKilledProcessesList());
+    if (deflated && verdict.getDeflated()) {
+      result.setDeflatedOutput(verdict.getOutput());
+    } else {
+      result.setOutputBytes(output(verdict));
+    }
     if (verdict.hasRanOn()) {
       result.setRanOn(verdict.getRanOn());
     }

@@ -45,6 +45,7 @@ public final class Queries {
       case MARKS -> new MarkScan(state, rowFilters, query.getMarks());
       case OLDEST -> new OldestScan(state, rowFilters, query.getOldest());
       case FOLLOW -> new CompletionLogRead(state, rowFilters, query.getFollow());
+      case FOLLOWS -> new CompletionLogReads(state, rowFilters, query.getFollows());
       case USAGE -> new UsageRead(state, query.getUsage());
       case TAIL -> new CompletionLogTail(state, query.getTail());
       case PARTS -> new PartsRead(state, rowFilters, query.getParts());

@@ -1,5 +1,6 @@
 package squall.rig.traffic;
 
+import squall.api.Outputs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.netty.handler.codec.http2.Http2Headers;
@@ -55,7 +56,7 @@ final class StatusReads {
     askAtMs = asks ? sentMs + ASK_EVERY_MS : askAtMs;
     return connection.call(
         asks ? methodAskingForLeaders : method,
-        JobRequest.newBuilder().setId(job.id()).build(),
+        JobRequest.newBuilder().setId(job.id()).setAcceptsDeflated(true).build(),
         (outcome, reply) -> {
           leaders = asks && outcome == Outcome.ANSWERED ? connection.leaders() : leaders;
           if (outcome == Outcome.NOT_FOUND) {
@@ -80,7 +81,7 @@ final class StatusReads {
 
   private static Job parse(ByteString reply) {
     try {
-      return Job.parseFrom(reply);
+      return Outputs.expanded(Job.parseFrom(reply));
     } catch (InvalidProtocolBufferException _) {
       return Job.getDefaultInstance();
     }

@@ -1,5 +1,6 @@
 package squall.server.jobs;
 
+import squall.api.JobRequest;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -36,7 +37,7 @@ import squall.server.route.Partitions;
 final class DirectCalls {
 
   /** What one callers' loop owns. */
-  private record Pipeline(DirectSubmissions submissions, JobLookups lookups) {}
+  private record Pipeline(DirectSubmissions submissions, JobLookups full, JobLookups deflated) {}
 
   private final Loop front;
   private final Finder finder;
@@ -60,13 +61,15 @@ final class DirectCalls {
         : Calls.unlessLeft(front, caller, () -> () -> submissions.save(jobs));
   }
 
-  CompletableFuture<Job> getJob(String text, StreamObserver<Job> caller) {
-    JobId id = finder.jobId(text);
+  CompletableFuture<Job> getJob(JobRequest request, StreamObserver<Job> caller) {
+    JobId id = finder.jobId(request.getId());
     HiddenValues hidden = new HiddenValues(Caller.TOKEN.get());
     Pipeline here = here();
-    return here == null
-        ? Calls.unlessLeft(front, caller, () -> () -> readOnFront(id, hidden))
-        : here.lookups.get(id).thenCompose(found -> shown(id, found, hidden));
+    if (here == null) {
+      return Calls.unlessLeft(front, caller, () -> () -> readOnFront(id, hidden));
+    }
+    JobLookups lookups = request.getAcceptsDeflated() ? here.deflated : here.full;
+    return lookups.get(id).thenCompose(found -> shown(id, found, hidden));
   }
 
   private CompletableFuture<Job> shown(JobId id, EncodedJob found, HiddenValues hidden) {
@@ -96,6 +99,6 @@ final class DirectCalls {
   private Pipeline open(SocketLoop callers) {
     Partitions partitions = finder.partitions().from(callers);
     return new Pipeline(
-        submissions.directFrom(callers.loop(), partitions), new JobLookups(partitions, false));
+        submissions.directFrom(callers.loop(), partitions), new JobLookups(partitions, JobLookups.Form.FULL), new JobLookups(partitions, JobLookups.Form.DEFLATED));
   }
 }

@@ -165,7 +165,7 @@ public final class JobsService extends JobsGrpc.JobsImplBase {
     if (request.getLive()) {
       answerWithJobs(caller, () -> visits.withLive(request.getId(), listedFiles));
     } else {
-      Calls.answerWith(caller, () -> direct.getJob(request.getId(), caller));
+      Calls.answerWith(caller, () -> direct.getJob(request, caller));
     }
   }
 

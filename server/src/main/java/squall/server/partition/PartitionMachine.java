@@ -176,7 +176,7 @@ public final class PartitionMachine implements ReplicatedStateMachine {
     return switch (query.getKindCase()) {
       case JOBS -> query.getJobs().getJobsCount() <= JOBS_READ_AT_ONCE;
       case PARTS -> query.getParts().getBatchesCount() == 1 && !query.getParts().getDetail();
-      case LIST, COUNT, SELECT, OLDEST, FOLLOW, TAIL, USAGE, SWEEPS -> query.getAtOnce();
+      case LIST, COUNT, SELECT, OLDEST, FOLLOW, FOLLOWS, TAIL, USAGE, SWEEPS -> query.getAtOnce();
       default -> true;
     };
   }

@@ -1,5 +1,6 @@
 package squall.server.jobs;
 
+import squall.api.Lease;
 import static org.assertj.core.api.Assertions.assertThat;
 import static squall.api.Verb.VERB_CANCEL;
 import static squall.api.Verb.VERB_DELETE;
@@ -111,6 +112,27 @@ class FollowTest {
 
     assertThat(queriesWhileJobsEnd()).isLessThan(withFew * 3 / 2);
     assertThat(calls).noneMatch(CompletableFuture::isDone);
+  }
+
+  /** With long outputs, one reply has no room for all the answers. */
+  @ParameterizedTest
+  @ValueSource(ints = {10, 60_000})
+  void followersOfManyQueuesShareQueriesAndEachGetsItsOwnJobs(int outputBytes) {
+    List<String> ids =
+        IntStream.range(0, 600).mapToObj(i -> desk.submit(job("x").setQueue("q" + i))).toList();
+    List<CompletableFuture<FollowReply>> calls = sleepers(ids.size());
+    List<Lease> leases = desk.lease(ids.size());
+    int before = desk.cluster.partition(0).queries();
+
+    desk.end(leases, lease -> lease.getJobId() + "!".repeat(outputBytes));
+
+    for (int i = 0; i < ids.size(); i++) {
+      assertThat(desk.cluster.await(calls.get(i)).getJobsList())
+          .map(job -> job.getResult().getOutput())
+          .containsExactly(ids.get(i) + "!".repeat(outputBytes));
+    }
+    int asked = ids.size() / 4;
+    assertThat(desk.cluster.partition(0).queries() - before).isLessThan(asked * 2 / 3);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package squall.server.lease;
 
+import squall.server.jobs.JobsService;
+import squall.api.FollowRequest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -46,6 +48,24 @@ final class DeflatedOutputTest {
 
     assertThat(result.build().getSerializedSize()).isLessThan(1_000);
     assertThat(job().getResult().getOutput()).isEqualTo(LONGEST);
+  }
+
+  @Test
+  void itStaysCompressedOnlyForCallersWhoAskForThat() {
+    Outputs.put(result, LONGEST);
+    cluster.call(service::complete, result.build());
+    JobsService jobs = cluster.front(0).jobs();
+    var read = JobRequest.newBuilder().setId(result.getId()).setAcceptsDeflated(true).build();
+    var follow = FollowRequest.newBuilder().setAcceptsDeflated(true).build();
+
+    Job got = cluster.call(cluster.<JobRequest, Job>onCallersLoop(0, jobs::getJob), read);
+    Job followed = cluster.call(jobs::follow, follow).getJobs(0);
+
+    assertThat(got.getSerializedSize()).isLessThan(1_000);
+    assertThat(followed).isEqualTo(got);
+    assertThat(Outputs.expanded(got)).isEqualTo(job());
+    assertThat(cluster.call(jobs::follow, FollowRequest.getDefaultInstance()).getJobsList())
+        .containsExactly(job());
   }
 
   @Test

@@ -42,8 +42,8 @@ public final class Finder {
   public Finder(Partitions partitions, OutboxRelay relay) {
     this.partitions = partitions;
     this.relay = relay;
-    briefJobs = new JobLookups(partitions, true);
-    fullJobs = new JobLookups(partitions, false);
+    briefJobs = new JobLookups(partitions, JobLookups.Form.BRIEF);
+    fullJobs = new JobLookups(partitions, JobLookups.Form.FULL);
   }
 
   public Partitions partitions() {
@@ -219,6 +219,12 @@ public final class Finder {
   /** Asks one partition about a target's jobs. */
   public CompletableFuture<QueryReply> ask(Target target, int partition, Query query) {
     return ask(target.batch(), partition, query, target.id());
+  }
+
+  /** The same, with a question that is asked in another way. It may be asked twice. */
+  public CompletableFuture<QueryReply> ask(
+      Target target, int partition, Supplier<CompletableFuture<QueryReply>> question) {
+    return find(target.batch(), partition, question, QueryReply::getMissing, target.id());
   }
 
   /** Asks a job's partition about it. */

@@ -30,12 +30,16 @@ import squall.server.jobs.read.Encoded;
 final class FollowCall {
   private static final int DEFAULT_PAGE = 1_000;
   private static final int MAX_WAIT_MS = 60_000;
+  private static final long FAR_BEHIND = Long.MAX_VALUE;
 
   /** How long past its wait a call may go on searching, or waiting for its turn. */
   private static final int SEARCH_MS = 2_000;
 
   /** Lets the other partitions' news of the same moment arrive. */
   private static final int GATHER_MS = 5;
+
+  /** A question about more has a query to itself. */
+  private static final int FEW_JOBS = 128;
 
   private final Following shared;
   private final Loop loop;
@@ -49,6 +53,7 @@ final class FollowCall {
 
   private final int pageSize;
   private final boolean brief;
+  private final boolean deflated;
   private final long waitUntilMs;
 
   /** Its cluster is known once the call has started. */
@@ -56,9 +61,6 @@ final class FollowCall {
 
   /** The journals' readers have read since the call began. */
   private boolean refreshed;
-
-  /** Those that were asked before it began, whose answers may be too old for it. */
-  private long earlierQuestions;
 
   /** A query for one partition. Without runs, it searches the journal. */
   private record Ask(Place place, @Nullable Runs runs, long runsEnd) {
@@ -82,12 +84,12 @@ final class FollowCall {
     }
     pageSize = Checks.pageSize(request.getPageSize(), DEFAULT_PAGE, Limits.ITEMS_IN_CALL);
     brief = request.getBrief();
+    deflated = request.getAcceptsDeflated();
     waitUntilMs = loop.nowMs() + Math.min(MAX_WAIT_MS, Integer.toUnsignedLong(request.getWaitMs()));
   }
 
   /** A call that has much to read already does not wait for the readers. */
   CompletableFuture<FollowReply> start() {
-    earlierQuestions = shared.questionsSoFar();
     return shared
         .finder
         .check(target)
@@ -97,7 +99,7 @@ final class FollowCall {
               source = Source.of(origin, target.scope());
               given.checkIs(source);
             })
-        .thenCompose(_ -> isNearEnd() && knownJobs() < pageSize ? refreshAndRead() : read());
+        .thenCompose(_ -> knownJobs() < pageSize ? refreshAndRead() : read());
   }
 
   private CompletableFuture<FollowReply> refreshAndRead() {
@@ -114,12 +116,13 @@ final class FollowCall {
     if (asks.isEmpty()) {
       return sleep();
     }
-    if (!isNearEnd()) {
+    long known = knownJobs();
+    if (known == FAR_BEHIND) {
       return readInTurn(shared.searches, Following.FULL_PAGE);
     }
     // Waiting cannot make a full page fuller, and its caller would fall behind until it had to
     // search.
-    if (knownJobs() >= DEFAULT_PAGE) {
+    if (known >= DEFAULT_PAGE) {
       return readInTurn(shared.fetches, Following.FULL_PAGE);
     }
     CompletableFuture<Boolean> turn = shared.reserve(target.scope(), asks.size(), patienceMs());
@@ -140,7 +143,7 @@ final class FollowCall {
         .run(weight, patienceMs(), () -> fill(page, limit), () -> true)
         .thenCompose(
             moved -> {
-              boolean behind = !places.stream().allMatch(place -> place.caughtUp);
+              boolean behind = isBehind();
               if (!page.jobs().isEmpty() || (behind && patienceMs() == 0)) {
                 return completedFuture(answer(page.jobs(), behind));
               }
@@ -164,7 +167,7 @@ final class FollowCall {
             replies -> {
               boolean moved = take(asks, replies, page);
               boolean worthMore =
-                  moved && !page.jobs().isEmpty() && !page.isMostlyFull() && patienceMs() > 0;
+                  moved && isBehind() && !page.jobs().isEmpty() && !page.isMostlyFull() && patienceMs() > 0;
               return worthMore && !limit.hasWaiters() ? fill(page, limit) : completedFuture(moved);
             });
   }
@@ -204,6 +207,7 @@ final class FollowCall {
             .setScope(target.scope())
             .setBrief(brief)
             .setEncoded(true)
+            .setDeflated(deflated)
             .setLimit(Math.ceilDiv(page.room(), asks))
             .setLimitBytes(page.bytesToAsk(asks))
             .setPosition(ask.place.position)
@@ -212,8 +216,8 @@ final class FollowCall {
     if (ask.runs != null) {
       query.addAllRuns(ask.runs.list()).setRunsEnd(ask.runsEnd);
     }
-    Query whole = Query.newBuilder().setFollow(query).build();
-    return shared.ask(target, ask.place.partition, whole, earlierQuestions);
+    boolean small = ask.runs != null && ask.runs.jobs() <= FEW_JOBS;
+    return shared.ask(target, ask.place.partition, query.build(), small);
   }
 
   /** An answer that the page has no room for is dropped whole, so they take turns to be first. */
@@ -242,7 +246,7 @@ final class FollowCall {
     if (waitMs <= 0) {
       return completedFuture(answer(List.of(), false));
     }
-    if (!isNearEnd() || knownJobs() > 0) {
+    if (knownJobs() > 0) {
       return refreshAndRead();
     }
     places.forEach(place -> reader(place).watch());
@@ -259,12 +263,21 @@ final class FollowCall {
             });
   }
 
-  private boolean isNearEnd() {
-    return places.stream().allMatch(place -> known(place) != null);
+  private boolean isBehind() {
+    return !places.stream().allMatch(place -> place.caughtUp);
   }
 
+  /** How many of its jobs the recent runs hold, or {@link #FAR_BEHIND} if it must search. */
   private long knownJobs() {
-    return places.stream().mapToLong(place -> new Ask(place, known(place), 0).jobs()).sum();
+    long jobs = 0;
+    for (Place place : places) {
+      Runs runs = known(place);
+      if (runs == null) {
+        return FAR_BEHIND;
+      }
+      jobs += runs.jobs();
+    }
+    return jobs;
   }
 
   private @Nullable Runs known(Place place) {

@@ -1,5 +1,8 @@
 package squall.server.jobs.follow;
 
+import squall.server.jobs.find.SharedQueries;
+import squall.core.proto.FollowQuery;
+import squall.core.proto.FollowQueries;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +36,12 @@ public final class Following {
   private static final int PAGES_AT_ONCE = 8;
 
   /** Calls that keep up share this rate. Past it each waits longer, and gets more at a time. */
-  private static final int QUERIES_IN_MS = 2;
+  private static final int QUESTIONS_IN_MS = 2;
+
+  /** Turns come in groups this far apart, so that their questions share queries. */
+  private static final int TURNS_APART_MS = 50;
+
+  private static final int QUESTIONS_IN_QUERY = 32;
 
   final Loop loop;
   final Finder finder;
@@ -44,20 +52,16 @@ public final class Following {
   final ReadLimit fetches;
   final ReadLimit searches;
 
-  private record Question(int partition, Query query) {}
-
-  private record Asked(long number, CompletableFuture<QueryReply> reply) {}
+  private final SharedQueries<FollowQuery, QueryReply> smallQuestions;
+  private final SharedQueries<FollowQuery, QueryReply> largeQuestions;
 
   /** Followers of the same jobs take their turns together, and so have the same questions. */
   private final Map<Scope, CompletableFuture<Boolean>> turns = new HashMap<>();
 
-  private final Map<Question, Asked> unanswered = new HashMap<>();
-  private long questions;
-
   /** By partition, or 0 until it has been read. It never changes. */
   private final long[] origins;
 
-  /** The time, in queries, up to which the rate has been spent. */
+  /** The time, in questions, up to which the rate has been spent. */
   private long spentUntil;
 
   public Following(FrontParts parts, Finder finder) {
@@ -71,7 +75,9 @@ public final class Following {
             .toList();
     fetches = new ReadLimit(loop, PAGES_AT_ONCE * FULL_PAGE);
     searches = new ReadLimit(loop, PAGES_AT_ONCE * FULL_PAGE);
-    spentUntil = loop.nowMs() * QUERIES_IN_MS;
+    smallQuestions = questions(finder, QUESTIONS_IN_QUERY);
+    largeQuestions = questions(finder, 1);
+    spentUntil = loop.nowMs() * QUESTIONS_IN_MS;
   }
 
   /** Checks the request, on any thread, and returns what the loop is to do. */
@@ -104,32 +110,31 @@ public final class Following {
         .thenApply(reply -> origins[partition] = reply.getOrigin());
   }
 
-  /** Completes when a call may send this many queries. Null if that is beyond its patience. */
-  @Nullable CompletableFuture<Boolean> reserve(Scope scope, int queries, long patienceMs) {
+  /** Completes when a call may ask this many questions. Null if that is beyond its patience. */
+  @Nullable CompletableFuture<Boolean> reserve(Scope scope, int questions, long patienceMs) {
     long nowMs = loop.nowMs();
-    long from = Math.max(spentUntil, nowMs * QUERIES_IN_MS);
-    long waitMs = from / QUERIES_IN_MS - nowMs;
+    long from = Math.max(spentUntil, nowMs * QUESTIONS_IN_MS);
+    long dueMs = from / QUESTIONS_IN_MS;
+    long waitMs = Math.max(0, dueMs - Math.floorMod(dueMs, TURNS_APART_MS) - nowMs);
     if (waitMs > patienceMs) {
       return null;
     }
-    spentUntil = from + queries;
+    spentUntil = from + questions;
     return turns.computeIfAbsent(
         scope, _ -> Calls.after(loop, waitMs).thenApply(_ -> turns.remove(scope) != null));
   }
 
-  long questionsSoFar() {
-    return questions;
+  /** {@code small} says that it names only a few jobs, so that others may wait for its answer. */
+  CompletableFuture<QueryReply> ask(Target target, int partition, FollowQuery query, boolean small) {
+    var questions = small ? smallQuestions : largeQuestions;
+    return finder.ask(target, partition, () -> questions.ask(partition, query));
   }
 
-  /** Shares the answer to the same question, unless that was among the first {@code tooEarly}. */
-  CompletableFuture<QueryReply> ask(Target target, int partition, Query query, long tooEarly) {
-    Question question = new Question(partition, query);
-    Asked earlier = unanswered.get(question);
-    if (earlier != null && earlier.number > tooEarly && !earlier.reply.isDone()) {
-      return earlier.reply;
-    }
-    Asked asked = new Asked(++questions, finder.ask(target, partition, query));
-    unanswered.put(question, asked);
-    return asked.reply.whenComplete((_, _) -> unanswered.remove(question, asked));
+  private static SharedQueries<FollowQuery, QueryReply> questions(Finder finder, int mostInQuery) {
+    return new SharedQueries<>(
+        finder.partitions(),
+        mostInQuery,
+        all -> Query.newBuilder().setFollows(FollowQueries.newBuilder().addAllQueries(all)).build(),
+        QueryReply::getRepliesList);
   }
 }
