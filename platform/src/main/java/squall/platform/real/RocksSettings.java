@@ -24,7 +24,17 @@ final class RocksSettings {
   private static final long MIB = 1 << 20;
   private static final long WRITE_BUFFER_BYTES = 64 * MIB;
   private static final long CACHE_BYTES = 256 * MIB;
-  private static final long BLOCK_BYTES = 4 << 10;
+  private static final long BLOCK_BYTES = 8 << 10;
+
+  /** What the level below the newest files holds at most. */
+  static final long BASE_LEVEL_BYTES = 256 * MIB;
+
+  /**
+   * Each compaction of the newest files rewrites the whole level below. Waiting for this many saves
+   * a third of all compacting, for a tenth more on a look-up. See journal/idle-compactions.md.
+   */
+  private static final int FLUSHES_FOR_A_COMPACTION = 8;
+
 
   private static final Supplier<Boolean> LIBRARY = Suppliers.memoize(RocksSettings::unpackAndLoad);
 
@@ -81,6 +91,7 @@ final class RocksSettings {
     options
         .setWriteBufferSize(WRITE_BUFFER_BYTES)
         .setMaxWriteBufferNumber(3)
+        .setLevel0FileNumCompactionTrigger(FLUSHES_FOR_A_COMPACTION)
         // Files pile up for some seconds before starved compactions are given their share.
         .setLevel0SlowdownWritesTrigger(40)
         .setLevel0StopWritesTrigger(60)
@@ -100,7 +111,7 @@ final class RocksSettings {
         .setBlobCompressionType(CompressionType.LZ4_COMPRESSION)
         .setBlobCompactionReadaheadSize(MIB)
         .setTargetFileSizeBase(32 * MIB)
-        .setMaxBytesForLevelBase(128 * MIB);
+        .setMaxBytesForLevelBase(BASE_LEVEL_BYTES);
   }
 
   /** The log's fsync waits behind whatever the disk has queued, so we queue a megabyte at most. */

@@ -47,9 +47,6 @@ final class SpaceReclaimer implements AutoCloseable {
   private static final double MAX_SHARE_IN_ONE_PASS = 0.25;
   private static final long BLOB_FILE_BYTES = 64 << 20;
 
-  /** At most what the level below the newest files holds. A larger one lies further down. */
-  private static final long BASE_LEVEL_BYTES = 128 << 20;
-
   /** RocksDB's default, which is 25 files. */
   private static final long LARGEST_STEP_BYTES = 800 << 20;
 
@@ -171,7 +168,7 @@ final class SpaceReclaimer implements AutoCloseable {
             .limit(2)
             .mapToLong(
                 level ->
-                    level.level() == 0 ? level.size() : Math.min(level.size(), BASE_LEVEL_BYTES))
+                    level.level() == 0 ? level.size() : Math.min(level.size(), RocksSettings.BASE_LEVEL_BYTES))
             .sum()
         < free;
   }
