@@ -1,6 +1,5 @@
 package squall.client;
 
-import squall.api.Outputs;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import java.time.Duration;
@@ -9,6 +8,7 @@ import squall.api.FollowReply;
 import squall.api.FollowRequest;
 import squall.api.Job;
 import squall.api.JobsGrpc;
+import squall.api.Outputs;
 import squall.api.Selector;
 
 /** Reads jobs as they end, each exactly once, whichever servers fail. For use by one thread. */

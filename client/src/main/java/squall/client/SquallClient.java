@@ -1,6 +1,5 @@
 package squall.client;
 
-import squall.api.Outputs;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import io.grpc.MethodDescriptor;
@@ -37,6 +36,7 @@ import squall.api.ListStragglersReply;
 import squall.api.ListStragglersRequest;
 import squall.api.ListTeamsRequest;
 import squall.api.OpenFileRequest;
+import squall.api.Outputs;
 import squall.api.Pool;
 import squall.api.RemoveTeamRequest;
 import squall.api.RemoveWebhookRequest;

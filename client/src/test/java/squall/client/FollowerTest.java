@@ -1,21 +1,21 @@
 package squall.client;
 
-import org.junit.jupiter.api.Test;
-import squall.api.Result;
-import squall.api.Outputs;
-import squall.api.JobRequest;
-import squall.api.Job;
-import squall.api.CompleteRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.time.Duration;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import squall.api.CompleteRequest;
 import squall.api.FollowReply;
 import squall.api.FollowRequest;
+import squall.api.Job;
+import squall.api.JobRequest;
 import squall.api.JobsGrpc;
+import squall.api.Outputs;
+import squall.api.Result;
 import squall.api.Selector;
 
 @Timeout(30)

@@ -35,7 +35,6 @@ final class RocksSettings {
    */
   private static final int FLUSHES_FOR_A_COMPACTION = 8;
 
-
   private static final Supplier<Boolean> LIBRARY = Suppliers.memoize(RocksSettings::unpackAndLoad);
 
   private RocksSettings() {}

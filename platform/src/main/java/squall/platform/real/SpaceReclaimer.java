@@ -168,7 +168,9 @@ final class SpaceReclaimer implements AutoCloseable {
             .limit(2)
             .mapToLong(
                 level ->
-                    level.level() == 0 ? level.size() : Math.min(level.size(), RocksSettings.BASE_LEVEL_BYTES))
+                    level.level() == 0
+                        ? level.size()
+                        : Math.min(level.size(), RocksSettings.BASE_LEVEL_BYTES))
             .sum()
         < free;
   }

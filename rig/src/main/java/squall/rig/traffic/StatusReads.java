@@ -1,6 +1,5 @@
 package squall.rig.traffic;
 
-import squall.api.Outputs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.netty.handler.codec.http2.Http2Headers;
@@ -9,6 +8,7 @@ import squall.api.Job;
 import squall.api.JobRequest;
 import squall.api.JobsGrpc;
 import squall.api.Leaders;
+import squall.api.Outputs;
 import squall.rig.check.Evidence;
 
 /** Makes status reads, and gives their answers to the checker. */

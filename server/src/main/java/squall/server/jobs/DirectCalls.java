@@ -1,6 +1,5 @@
 package squall.server.jobs;
 
-import squall.api.JobRequest;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -10,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import squall.api.Job;
+import squall.api.JobRequest;
 import squall.api.SubmitReply;
 import squall.api.SubmitRequest;
 import squall.core.model.BatchIds;
@@ -99,6 +99,8 @@ final class DirectCalls {
   private Pipeline open(SocketLoop callers) {
     Partitions partitions = finder.partitions().from(callers);
     return new Pipeline(
-        submissions.directFrom(callers.loop(), partitions), new JobLookups(partitions, JobLookups.Form.FULL), new JobLookups(partitions, JobLookups.Form.DEFLATED));
+        submissions.directFrom(callers.loop(), partitions),
+        new JobLookups(partitions, JobLookups.Form.FULL),
+        new JobLookups(partitions, JobLookups.Form.DEFLATED));
   }
 }

@@ -1,6 +1,5 @@
 package squall.server.jobs;
 
-import squall.api.Lease;
 import static org.assertj.core.api.Assertions.assertThat;
 import static squall.api.Verb.VERB_CANCEL;
 import static squall.api.Verb.VERB_DELETE;
@@ -25,6 +24,7 @@ import squall.api.FollowReply;
 import squall.api.FollowRequest;
 import squall.api.Job;
 import squall.api.JobState;
+import squall.api.Lease;
 import squall.api.Selector;
 import squall.server.TestCluster;
 

@@ -1,7 +1,5 @@
 package squall.server.lease;
 
-import squall.server.jobs.JobsService;
-import squall.api.FollowRequest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,6 +10,7 @@ import java.util.zip.Deflater;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import squall.api.CompleteRequest;
+import squall.api.FollowRequest;
 import squall.api.Job;
 import squall.api.JobRequest;
 import squall.api.JobSpec;
@@ -22,6 +21,7 @@ import squall.api.Limits;
 import squall.api.Outputs;
 import squall.api.SubmitRequest;
 import squall.server.TestCluster;
+import squall.server.jobs.JobsService;
 
 /** An output that its worker compressed reads as if it had been sent plain. */
 final class DeflatedOutputTest {

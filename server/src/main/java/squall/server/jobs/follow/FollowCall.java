@@ -14,7 +14,6 @@ import squall.core.Partition;
 import squall.core.model.BatchIds;
 import squall.core.proto.EncodedJob;
 import squall.core.proto.FollowQuery;
-import squall.core.proto.Query;
 import squall.core.proto.QueryReply;
 import squall.platform.Loop;
 import squall.server.call.Calls;
@@ -167,7 +166,11 @@ final class FollowCall {
             replies -> {
               boolean moved = take(asks, replies, page);
               boolean worthMore =
-                  moved && isBehind() && !page.jobs().isEmpty() && !page.isMostlyFull() && patienceMs() > 0;
+                  moved
+                      && isBehind()
+                      && !page.jobs().isEmpty()
+                      && !page.isMostlyFull()
+                      && patienceMs() > 0;
               return worthMore && !limit.hasWaiters() ? fill(page, limit) : completedFuture(moved);
             });
   }

@@ -1,8 +1,5 @@
 package squall.server.jobs.follow;
 
-import squall.server.jobs.find.SharedQueries;
-import squall.core.proto.FollowQuery;
-import squall.core.proto.FollowQueries;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +9,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import squall.api.FollowReply;
 import squall.api.FollowRequest;
+import squall.core.proto.FollowQueries;
+import squall.core.proto.FollowQuery;
 import squall.core.proto.JournalPlace;
 import squall.core.proto.Query;
 import squall.core.proto.QueryReply;
@@ -22,6 +21,7 @@ import squall.server.FrontParts;
 import squall.server.call.Calls;
 import squall.server.jobs.find.Finder;
 import squall.server.jobs.find.ReadLimit;
+import squall.server.jobs.find.SharedQueries;
 import squall.server.jobs.find.Target;
 
 /**
@@ -125,7 +125,8 @@ public final class Following {
   }
 
   /** {@code small} says that it names only a few jobs, so that others may wait for its answer. */
-  CompletableFuture<QueryReply> ask(Target target, int partition, FollowQuery query, boolean small) {
+  CompletableFuture<QueryReply> ask(
+      Target target, int partition, FollowQuery query, boolean small) {
     var questions = small ? smallQuestions : largeQuestions;
     return finder.ask(target, partition, () -> questions.ask(partition, query));
   }
