@@ -13,6 +13,8 @@ import time
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
+from driver.waiting import until
+
 from faults.cluster import Cluster
 from faults.host import Host
 
@@ -107,3 +109,32 @@ class Cloud(Cluster):
         if libc.setns(self._namespaces[CLIENTS], _NEW_NETWORK) != 0:
             raise OSError(ctypes.get_errno(), "Cannot return to the test's network namespace")
         return tun
+
+
+class Regions(Cloud):
+    """Five servers in three regions, with the clients at home."""
+
+    HOME, NEAR, FAR = "ab", "cd", "e"
+
+    def __init__(self, host: Host, *options: object) -> None:
+        super().__init__(host, self.HOME + self.NEAR + self.FAR, "--replicas=5", *options)
+
+    def zone(self, server: str) -> str:
+        region = "home" if server in self.HOME else "near" if server in self.NEAR else "far"
+        return f"@{region}/{server}"
+
+    def heal(self) -> None:
+        super().heal()
+        self.spoil(CLIENTS + self.HOME, self.NEAR, round_trip_ms=30)
+        self.spoil(CLIENTS + self.HOME, self.FAR, round_trip_ms=60)
+        self.spoil(self.NEAR, self.FAR, round_trip_ms=80)
+
+    def leaders(self, via: str = "") -> set[str]:
+        return {part.get("leader", "") for part in self.ok("/v1/cluster", via=via)["partitions"]}
+
+    def come_home(self) -> None:
+        """Starts the servers, and waits until those at home lead."""
+        self.start(self.names)
+        self.await_health()
+        self.squall("cluster", "home", "home")
+        until(lambda: self.leaders() == set(self.HOME), 120, "the leaders are at home")

@@ -63,7 +63,7 @@ class Cluster:
         self.home = host.new_path("cluster")
         self.servers: dict[str, Process] = {}
         self._turns = itertools.count()
-        founders = {name: self.address(name) for name in names}
+        founders = {name: self.address(name) + self.zone(name) for name in names}
         plain = [] if "--tls" in options else ["--no-tls"]
         self._folder = InitFolder(self.home, founders, *plain, *options, env=host.env)
         self.scheme = self._folder.scheme
@@ -71,6 +71,10 @@ class Cluster:
 
     def address(self, server: str) -> str:
         return address(server)
+
+    def zone(self, server: str) -> str:
+        """What follows its address in `cluster init`."""
+        return ""
 
     def server_command(self, server: str) -> list[object]:
         return [*server_command(self.home / server)]

@@ -58,7 +58,7 @@ And at 70 to 82 s, which the warm-up hides, reads took over 3 s in runs 4, 6 and
 | One death caused 12 moves of replicas, and left five partitions with two in one zone | The dead replica's zone counted as taken | 6 moves, all within that zone |
 | Followers took 0.37 of a server's cores | Those of busy queues got one page for each wait, fell behind, and then parsed 4,096 runs of the journal for 56 jobs | 0.07. A full page does not wait, blocks have 512 runs, and like queries are shared. These were not measured apart |
 | A far machine's first job took 1.1 s | 700 ms for a silent server, and four round trips for the next | 500 ms, and 0.9 s |
-| With a zone gone it took 7.6 s | Only the first silent server was passed quickly | A third of them are. It has run only in the simulation, and two silent servers in a row still miss the gate |
+| With a zone gone it took 7.6 s | Only the first silent server was passed quickly | A third of them are. Two silent servers in a row still missed the gate, so the tries now overlap (`FirstContact`): a second after 300 ms, and up to four. In the simulation that takes 0.5 s with three of nine silent |
 
 ## What grows with the number of servers
 

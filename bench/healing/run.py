@@ -26,8 +26,8 @@ from pathlib import Path
 from driver.processes import PROJECT, SQUALL
 from driver.waiting import until
 from faults.__main__ import ISOLATED
-from faults.cloud import Cloud
-from faults.cluster import Json
+from faults.cloud import Cloud, Regions
+from faults.cluster import Json, number
 from faults.host import Host
 
 HERE = Path(__file__).parent
@@ -36,13 +36,15 @@ MACHINES, USUALLY_RUNNING = 600, 3100
 
 @dataclass(frozen=True)
 class Fault:
-    """It befalls server a. Latencies count from `settled_s` until it ends."""
+    """It befalls the servers `hit`. Latencies count from `settled_s` until it ends."""
 
     during: Callable[[Cloud], AbstractContextManager[object]]
     for_s: int = 30
     after_s: int = 22
     settled_s: int = 15
     balanced: bool = False
+    hit: str = "a"
+    in_regions: bool = False
 
 
 @contextlib.contextmanager
@@ -91,6 +93,12 @@ def restarted_in_turn(cloud: Cloud) -> Iterator[None]:
     yield
 
 
+def region_lost(servers: str) -> Fault:
+    return Fault(
+        lambda cloud: spoiled(cloud, servers, loss=1), 45, settled_s=5, hit=servers, in_regions=True
+    )
+
+
 FAULTS = {
     "none": Fault(lambda _: contextlib.nullcontext(), settled_s=0, after_s=5),
     "loss": Fault(lambda cloud: spoiled(cloud, "a", loss=0.05)),
@@ -104,15 +112,17 @@ FAULTS = {
     "death": Fault(lambda cloud: spoiled(cloud, "a", loss=1), 15, 10, settled_s=2),
     "balancer": Fault(frozen, 35, 10, settled_s=2, balanced=True),
     "restarts": Fault(restarted_in_turn, 45, 5, settled_s=0),
-    "outage": Fault(all_away, 300, 50),
+    "outage": Fault(all_away, 300, 50, hit="abc"),
+    "near-region": region_lost(Regions.NEAR),
+    "home-region": region_lost(Regions.HOME),
 }
 
 
 def watch(cloud: Cloud, since: float, until_s: float, seen: list[tuple[float, Json]]) -> None:
     while time.time() - since < until_s:
-        status = cloud.call("c", "/v1/cluster", within_s=2)
+        status = cloud.call(cloud.names[-1], "/v1/cluster", within_s=2)
         if status.status == 200:
-            fleet = cloud.call("c", "/v1/query/fleet", {}, within_s=2).body
+            fleet = cloud.call(cloud.names[-1], "/v1/query/fleet", {}, within_s=2).body
             status.body["busy"] = fleet.get("total", {}).get("busySlots", 0)
             seen.append((time.time() - since, status.body))
         time.sleep(0.4)
@@ -166,12 +176,21 @@ def describe_calls(fault: Fault, report: Json, python: list[tuple[float, float]]
     }
 
 
-def measure(fault: Fault, folder: Path, tls: bool) -> Json:
-    host = Host(folder)
-    cloud = Cloud(host, "abc", "--partitions=12", *(["--tls"] if tls else []))
-    warm_up_s = 40 if tls else 20
+def start(fault: Fault, host: Host, *options: str) -> Cloud:
+    if fault.in_regions:
+        regions = Regions(host, *options)
+        regions.come_home()
+        return regions
+    cloud = Cloud(host, "abc", *options)
     cloud.start("abc")
     cloud.await_health()
+    return cloud
+
+
+def measure(fault: Fault, folder: Path, tls: bool) -> Json:
+    host = Host(folder)
+    cloud = start(fault, host, "--partitions=12", *(["--tls"] if tls else []))
+    warm_up_s = 40 if tls or fault.in_regions else 20
     env = cloud.env()
     if fault.balanced:
         env["SQUALL_SERVERS"] = cloud.balancer()
@@ -187,7 +206,7 @@ def measure(fault: Fault, folder: Path, tls: bool) -> Json:
     until(lambda: workers(cloud.ok("/v1/cluster")), 60, "the rig begins")
     since = time.time() + warm_up_s
     changes = (("down", since), ("up", since + fault.for_s))
-    hit = "123" if fault.during is all_away else "1"
+    hit = [number(server) for server in fault.hit]
     faults.write_text("".join(f"{at:.3f} {way} {n}\n" for way, at in changes for n in hit))
     library = {"PYTHONPATH": str(PROJECT / "clients/python/src")}
     clients = host.spawn(sys.executable, HERE / "submitters.py", env=env | library)

@@ -15,6 +15,7 @@ import squall.api.RerunRequest;
 import squall.api.RevokeTokenRequest;
 import squall.api.Secrets;
 import squall.api.SetFleetRequest;
+import squall.api.SetHomeRegionRequest;
 import squall.api.SetPoolRequest;
 import squall.api.SetQueueRequest;
 import squall.api.SetStoreRequest;
@@ -118,6 +119,9 @@ public final class Keys {
     }
     if (request instanceof RemoveServerRequest remove && remove.getKey().isEmpty()) {
       return (Q) remove.toBuilder().setKey(random()).build();
+    }
+    if (request instanceof SetHomeRegionRequest home && home.getKey().isEmpty()) {
+      return (Q) home.toBuilder().setKey(random()).build();
     }
     if (request instanceof RevokeTokenRequest revoke && revoke.getKey().isEmpty()) {
       return (Q) revoke.toBuilder().setKey(random()).build();

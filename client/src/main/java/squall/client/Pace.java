@@ -57,6 +57,7 @@ record Pace(Duration patience, Duration limit) {
       case "AddServer",
           "Join",
           "RemoveServer",
+          "SetHomeRegion",
           "TrustServer",
           "CreateToken",
           "RevokeToken",

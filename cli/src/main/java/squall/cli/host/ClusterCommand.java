@@ -9,6 +9,7 @@ import picocli.CommandLine.Command;
       ClusterStatusCommand.class,
       ClusterBackupCommand.class,
       ClusterAddCommand.class,
+      ClusterHomeCommand.class,
       ClusterTrustCommand.class,
       ClusterRemoveCommand.class
     })

@@ -49,7 +49,8 @@ final class ClusterInitCommand implements Callable<Integer> {
       names = "--server",
       paramLabel = "NAME=HOST:PORT[@ZONE]",
       required = true,
-      description = "A server, and where clients reach it. Give one for each.")
+      description =
+          "A server, and where clients reach it. Give one for each. ZONE may be REGION/ZONE.")
   private List<String> servers = new ArrayList<>();
 
   @Option(

@@ -49,6 +49,9 @@ final class ClusterStatusCommand extends ClientCommand {
     if (partitions) {
       terminal.println("\n" + partitions(status));
     }
+    if (!status.getHomeRegion().isEmpty()) {
+      terminal.println("\nHome region: " + Text.line(status.getHomeRegion()));
+    }
     if (status.getRetiredCount() > 0) {
       terminal.println(
           "\nRetired, and free to return: "

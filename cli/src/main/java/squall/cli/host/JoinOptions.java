@@ -36,7 +36,8 @@ final class JoinOptions {
   @Option(
       names = "--zone",
       paramLabel = "ZONE",
-      description = "With --join: this machine's zone. Copies go to different zones.")
+      description =
+          "With --join: this machine's zone, or REGION/ZONE. Copies go to different ones.")
   private String zone = "";
 
   @Option(

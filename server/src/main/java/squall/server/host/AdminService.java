@@ -29,6 +29,7 @@ import squall.api.ListTokensRequest;
 import squall.api.RemoveServerRequest;
 import squall.api.RevokeTokenRequest;
 import squall.api.Role;
+import squall.api.SetHomeRegionRequest;
 import squall.api.Token;
 import squall.api.TrustServerRequest;
 import squall.platform.Loop;
@@ -168,6 +169,24 @@ final class AdminService extends AdminGrpc.AdminImplBase {
                       ? repair(editor, request.getConfigProof(), removal)
                       : changeDirectory(editor, removal))
                   .thenApply(_ -> logged(by, deed));
+        });
+  }
+
+  @Override
+  public void setHomeRegion(SetHomeRegionRequest request, StreamObserver<Done> caller) {
+    String by = callerName();
+    Tokens.Pass editor = Tokens.CALLER.get();
+    String region = request.getRegion();
+    Calls.answer(
+        loop,
+        caller,
+        () -> {
+          Stamp stamp = Stamp.of("home region", request.getKey(), request);
+          return () ->
+              tokens
+                  .confirm(editor)
+                  .thenCompose(_ -> HomeRegion.set(node, loop, region, stamp))
+                  .thenApply(_ -> logged(by, "set the home region to '" + region + "'"));
         });
   }
 

@@ -48,6 +48,7 @@ final class ClusterStatuses {
         ClusterStatus.newBuilder()
             .setApiLevel(Release.API_LEVEL)
             .setClusterId(view.clusterId())
+            .setHomeRegion(HomeRegion.of(node))
             .addAllRetired(view.retired())
             .setHealthy(view.healthy())
             .setBalanced(view.balanced())

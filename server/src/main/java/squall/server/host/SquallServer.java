@@ -214,7 +214,7 @@ public final class SquallServer {
     api.advertise(
         new Leaders(IntStream.range(0, node.partitions()).mapToObj(node::leadersUrl).toList()));
     // A stutter is over too soon for a health check, which might have the machine replaced.
-    api.setAvoided(shouldBeAvoided() || node.stutters());
+    api.setAvoided(shouldBeAvoided() || node.stutters() || node.isFarFromLeaders());
     workersWaitMs = api.workersWaitMs();
     watchDisk();
     String outside = node.whyOutside().orElse("");

@@ -18,6 +18,7 @@ import squall.api.RemoveServerRequest;
 import squall.api.RevokeTokenRequest;
 import squall.api.Role;
 import squall.api.Secrets;
+import squall.api.SetHomeRegionRequest;
 import squall.api.Token;
 
 /** A repeat of an admin's call gets the first answer, and undoes nothing that came after it. */
@@ -59,6 +60,31 @@ class AdminOnceTest {
     assertThat(codeOf("CreateToken", ci.setSecret("hunter2")))
         .isEqualTo(Status.Code.INVALID_ARGUMENT);
     assertThat(names()).containsExactly("tester", "admin", "ci");
+  }
+
+  @Test
+  void aHomeRegionMustHaveAServerAndALateCopyUndoesNoLaterChange() {
+    var home = SetHomeRegionRequest.newBuilder().setRegion("eu").setKey("first");
+    assertThat(codeOf("SetHomeRegion", home)).isEqualTo(Status.Code.INVALID_ARGUMENT);
+    var add = AddServerRequest.newBuilder().setName("b").setUrl("http://b:2").setPeerAddress("b:1");
+    for (String malformed : List.of("/a", "eu/", "eu/a/b")) {
+      assertThat(codeOf("AddServer", add.setZone(malformed)))
+          .isEqualTo(Status.Code.INVALID_ARGUMENT);
+    }
+    server.call("AddServer", add.setZone("eu/a"), Done.class);
+
+    server.call("SetHomeRegion", home, Done.class);
+    assertThat(homeRegion()).isEqualTo("eu");
+    server.call("SetHomeRegion", SetHomeRegionRequest.newBuilder().setKey("second"), Done.class);
+    server.call("SetHomeRegion", home, Done.class);
+
+    assertThat(homeRegion()).isEmpty();
+  }
+
+  private String homeRegion() {
+    return server
+        .call("GetCluster", ClusterStatusRequest.newBuilder(), ClusterStatus.class)
+        .getHomeRegion();
   }
 
   @Test
