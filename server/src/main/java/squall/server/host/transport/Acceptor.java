@@ -8,14 +8,12 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelConfig;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.ssl.SslContext;
 import java.util.List;
@@ -59,10 +57,6 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
   /** With different hints, so that those who are turned away do not return together. */
   private static final List<ByteBuf> BUSY =
       IntStream.range(0, 64).mapToObj(step -> busy(500 + 24 * step)).toList();
-
-  /** One TLS record for each turn of a loop, or one connection's calls could fill seconds. */
-  private static final RecvByteBufAllocator ONE_RECORD =
-      new AdaptiveRecvByteBufAllocator(256, 2 << 10, 16 << 10).maxMessagesPerRead(1);
 
   /** The event loops of workers, or of callers. */
   public record Loops(EventLoopGroup group, int count) {}
@@ -122,7 +116,7 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext listener, Object accepted) {
     Channel channel = (Channel) accepted;
-    channel.config().setRecvByteBufAllocator(ONE_RECORD);
+    channel.config().setRecvByteBufAllocator(new SocketReads());
     channel.pipeline().addLast(new Arrival(listener, channel));
     var _ = listener.channel().eventLoop().register(channel);
     connections.opened(channel, listener.channel().eventLoop());

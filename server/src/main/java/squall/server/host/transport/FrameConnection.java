@@ -48,6 +48,7 @@ final class FrameConnection extends ChannelInboundHandlerAdapter {
   private final Map<String, ApiMethod> endpoints;
   private final IntObjectMap<IncomingCall> calls = new IntObjectHashMap<>(2);
   private final Reader reader = new Reader();
+  private final SocketReads reads;
   private final Future<?> idleChecks;
   private @Nullable CompletableFuture<Tokens.Pass> pass;
 
@@ -68,6 +69,8 @@ final class FrameConnection extends ChannelInboundHandlerAdapter {
     this.connection = connection;
     this.endpoints = endpoints;
     connection.weighBy(() -> unwrittenFrames * FRAME_OVERHEAD_BYTES);
+    reads = channel.config().getRecvByteBufAllocator();
+    reads.follow(reader::awaitedBytes);
     idleChecks = channel.eventLoop().scheduleWithFixedDelay(this::check, IDLE_S, IDLE_S, SECONDS);
   }
 
@@ -176,6 +179,9 @@ final class FrameConnection extends ChannelInboundHandlerAdapter {
       call.fail(Calls.cause(token.exceptionNow()));
     } else {
       call.open(token.resultNow());
+    }
+    if (connection.streams > 0) {
+      reads.takeWholeRecords();
     }
   }
 

@@ -42,6 +42,11 @@ public abstract class MessageReader {
     }
   }
 
+  /** How much is still to come of a message that was accepted. */
+  public final long awaitedBytes() {
+    return payload == null ? 0 : remaining;
+  }
+
   /** Frees a message that has been refused while it was arriving. */
   public final void skipRest() {
     payload = null;
