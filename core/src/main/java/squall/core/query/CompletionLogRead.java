@@ -59,7 +59,7 @@ final class CompletionLogRead extends Read {
     this.state = state;
     scope = query.getScope();
     selection = rowFilters.selection(scope.getFilter());
-    JobViews views = new JobViews(state, query.getDeflated());
+    JobViews views = JobViews.of(state, query);
     page = new JobPage(reply, views, query.getLimit(), query.getLimitBytes(), query.getBrief());
     encoded = query.getEncoded();
     boolean fromNow = Long.compareUnsigned(query.getPosition(), state.journalEnd()) > 0;

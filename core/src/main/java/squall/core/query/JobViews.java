@@ -37,6 +37,8 @@ import squall.core.model.Lengths;
 import squall.core.model.Parameters;
 import squall.core.model.Templates;
 import squall.core.proto.Ended;
+import squall.core.proto.FollowQuery;
+import squall.core.proto.JobsQuery;
 import squall.core.proto.Verdict;
 import squall.core.replay.OldCancels;
 import squall.core.replay.OldFailedRuns;
@@ -63,7 +65,11 @@ public final class JobViews {
       List.of("sh", "-c", "echo 'squall: not run again, as a user has failed it.'; exit 1");
 
   private final PartitionView state;
+
+  /** A result's output is left compressed, if it is stored so. */
   private final boolean deflated;
+
+  private final boolean keepsResults;
 
   /** Of recent leases, by their batch. Only the first place takes large ones. */
   private final @Nullable SharedPart[] recent = new SharedPart[RECENT_BATCHES];
@@ -74,13 +80,23 @@ public final class JobViews {
   private record SharedPart(long batch, int priority, JobChanges changes, ByteString bytes) {}
 
   public JobViews(PartitionView state) {
-    this(state, false);
+    this(state, false, false);
   }
 
-  /** With {@code deflated}, a result's output is left compressed if it is stored so. */
-  JobViews(PartitionView state, boolean deflated) {
+  private JobViews(PartitionView state, boolean deflated, boolean keepsResults) {
     this.state = state;
     this.deflated = deflated;
+    this.keepsResults = keepsResults;
+  }
+
+  /** A follower gets each job once. */
+  static JobViews of(PartitionView state, FollowQuery query) {
+    return new JobViews(state, query.getDeflated(), /* keepsResults= */ false);
+  }
+
+  /** A caller who polls may ask about a job again and again. */
+  static JobViews of(PartitionView state, JobsQuery query) {
+    return new JobViews(state, query.getDeflated(), /* keepsResults= */ true);
   }
 
   /** Every replica works it out, without building the lease. Earlier releases left out columns. */
@@ -316,7 +332,8 @@ public final class JobViews {
       job.setState(JobState.JOB_STATE_QUEUED).setHeld(bucket.kind().held());
       priority = bucket.kind().priority();
     } else {
-      Ended record = state.record(batch.id, index);
+      Ended record =
+          keepsResults ? state.cachedRecord(batch.id, index) : state.record(batch.id, index);
       describe(job, batch, index, record);
       priority =
           record != null

@@ -19,7 +19,7 @@ final class JobsRead extends Read {
   JobsRead(PartitionView state, JobsQuery query) {
     this.state = state;
     this.query = query;
-    views = new JobViews(state, query.getDeflated());
+    views = JobViews.of(state, query);
     page = new JobPage(reply, views, 0, 0, query.getBrief());
   }
 

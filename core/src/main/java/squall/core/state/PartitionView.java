@@ -1,5 +1,7 @@
 package squall.core.state;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSets;
@@ -21,6 +23,8 @@ import squall.api.OwedCase;
 import squall.api.SavedFailures;
 import squall.api.Stored;
 import squall.api.Waiver;
+import squall.core.model.BatchIds;
+import squall.core.model.Codecs;
 import squall.core.proto.BatchHeader;
 import squall.core.proto.Ended;
 import squall.core.proto.Hints;
@@ -196,6 +200,23 @@ public final class PartitionView {
 
   public @Nullable Ended record(long batch, int index) {
     return state.records.find(batch, index);
+  }
+
+  /**
+   * The same for a job that has ended, and may well be asked for again. A sweep's ID may come back
+   * after its home has lost work, so its records are not kept.
+   */
+  public @Nullable Ended cachedRecord(long batch, int index) {
+    if (BatchIds.isSweep(batch)) {
+      return record(batch, index);
+    }
+    byte[] bytes =
+        state.commands.getResult(
+            batch,
+            index,
+            () ->
+                requireNonNullElse(record(batch, index), Ended.getDefaultInstance()).toByteArray());
+    return bytes.length == 0 ? null : Codecs.parse(Ended.parser(), bytes);
   }
 
   /** What the attempt in which a job was cancelled has stored, or null. */

@@ -67,6 +67,20 @@ class StatusReadsTest {
     assertThat(desk.lease(1)).hasSize(1);
   }
 
+  @Test
+  void anEndedJobIsLookedUpOnceHoweverOftenItIsPolled() {
+    String id = desk.submit(job("test"));
+    desk.end(desk.lease(1), _ -> "it broke");
+    partition.reopen();
+    Job first = desk.get(id);
+
+    partition.spoilTable('C');
+    partition.spoilTable('E');
+
+    assertThat(first.getResult().getOutput()).isEqualTo("it broke");
+    assertThat(desk.get(id)).isEqualTo(first);
+  }
+
   private List<CompletableFuture<Job>> readTogether(List<String> ids) {
     JobsService service = desk.cluster.front(0).jobs();
     return ids.stream().map(id -> desk.cluster.start(service::getJob, Desk.request(id))).toList();

@@ -11,9 +11,9 @@ import java.util.function.Supplier;
 
 /**
  * What is each job's own, for the jobs that were submitted or read last: a single job's record, or
- * a plain job's command. Every grant and every read of a job wants that. They lie end to end in
- * blocks, which leaves the collector nothing to copy. The oldest block is written over when there
- * is no room for another.
+ * a plain job's command. Every grant and every read of a job wants that. The results that were
+ * asked for by ID are here too. They lie end to end in blocks, which leaves the collector nothing
+ * to copy. The oldest block is written over when there is no room for another.
  *
  * <p>A value never changes, and nobody asks for that of a deleted job, so none is ever out of date.
  */
@@ -51,7 +51,7 @@ public final class CommandCache {
     addresses = new Long2LongOpenHashMap();
   }
 
-  /** The job's value. If it is not here it is loaded. It is then kept for a while at least. */
+  /** The job's value. If it is not here it is loaded, and kept unless it is empty. */
   byte[] get(long batch, int index, Supplier<byte[]> load) {
     long address = addresses.getOrDefault(hash(batch, index), NOWHERE);
     if (address != NOWHERE) {
@@ -68,8 +68,15 @@ public final class CommandCache {
       }
     }
     byte[] loaded = load.get();
-    keep(batch, index, loaded);
+    if (loaded.length > 0) {
+      keep(batch, index, loaded);
+    }
     return loaded;
+  }
+
+  /** The same for the record of an ended job outside a sweep. */
+  public byte[] getResult(long batch, int index, Supplier<byte[]> load) {
+    return get(batch, ~index, load);
   }
 
   void keep(long batch, int index, byte[] value) {
