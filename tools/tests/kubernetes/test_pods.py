@@ -7,8 +7,10 @@ import io
 import json
 import os
 import shutil
+import tempfile
 import unittest
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from control_plane import PATIENCE_S, Json, Namespace, control_plane
@@ -40,18 +42,21 @@ class PodsTest(unittest.TestCase):
     space: Namespace
     kubelet: Kubelet
     values: Json
+    first_id = ""
 
     @classmethod
     def setUpClass(cls) -> None:
         Network.apart()
         stack = contextlib.ExitStack()
         cls.addClassCleanup(stack.close)
+        folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        image = stack.enter_context(ThreadPoolExecutor()).submit(unpacked_image, folder)
         plane = stack.enter_context(control_plane())
         for zone in "abc":
             plane.add_node(zone, zone)
         plane.add_volumes(3)
         cls.space = Namespace(plane, "squall")
-        cls.kubelet = Kubelet(cls.space, *unpacked_image(plane.folder))
+        cls.kubelet = Kubelet(cls.space, *image.result())
         stack.callback(cls.kubelet.stop)
         cls.values = {
             "servers": {"env": CACHES, "partitions": 3, "settings": {"lease": "5m"}},
@@ -66,11 +71,16 @@ class PodsTest(unittest.TestCase):
 
     def setUp(self) -> None:
         self.await_servers()
-        self.until(self.has_both_workers, "both workers have connected")
 
-    def has_both_workers(self) -> bool:
-        fleet = self.squall("fleet", check=False).stdout
-        return sum(name in fleet for name in self.space.pods("worker")) == 2
+    def workers(self) -> list[str]:
+        """Their names, once both have connected."""
+
+        def connected() -> list[str]:
+            logs = {pod.name: pod.log for pod in list(self.kubelet.pods.values())}
+            return [it for it in self.space.pods("worker") if "Connected to" in logs.get(it, "")]
+
+        self.until(lambda: len(connected()) == 2, "both workers have connected")
+        return connected()
 
     def until(self, condition: Callable[[], object], what: str) -> None:
         if not eventually(condition, PATIENCE_S):
@@ -104,9 +114,13 @@ class PodsTest(unittest.TestCase):
         command = self.kubelet.root / "opt/squall/bin/squall"
         return run(command, *arguments, env=variables, check=check, within_s=PATIENCE_S)
 
-    def output_of(self, script: str) -> str:
-        job = self.squall("submit", "--wait", "--", "sh", "-c", script).stdout.split()[0]
-        return self.squall("logs", job).stdout
+    def first_job(self) -> str:
+        """The ID of a job that has passed. It runs once for all the tests."""
+        if not self.first_id:
+            script = "whoami; echo é | wc -m; ! cat /etc/squall/token/worker.token"
+            submitted = self.squall("submit", "--wait", "--", "sh", "-c", script)
+            PodsTest.first_id = submitted.stdout.split()[0]
+        return self.first_id
 
     def evict(self, name: str) -> None:
         pod = self.kubelet.latest(name)
@@ -123,7 +137,7 @@ class PodsTest(unittest.TestCase):
         sweep = self.squall("submit", *options, "--", "sh", "-c", JOB, "sh", "{n}").stdout.strip()
         self.until(lambda: len(list(tmp.glob("started-*-1"))) == 4, "all jobs have started")
 
-        workers = list(self.space.pods("worker"))
+        workers = self.workers()
         for name in (SERVERS[0], workers[0], SERVERS[1], workers[1], SERVERS[2]):
             self.evict(name)
         self.until(lambda: len(list(tmp.glob("started-*-2"))) == 4, "all jobs have resumed")
@@ -136,12 +150,13 @@ class PodsTest(unittest.TestCase):
         self.assertEqual(by_row, passed | {"4": ("failed", True)})
 
     def test_a_job_has_a_shell_and_no_token(self) -> None:
-        said = self.output_of("whoami; echo é | wc -m; ! cat /etc/squall/token/worker.token")
+        said = self.squall("logs", self.first_job()).stdout
         refusal = "cat: /etc/squall/token/worker.token: Permission denied"
         self.assertEqual(said.splitlines(), ["squall-job", "2", refusal])
 
     def test_a_worker_that_has_left_stays_away_until_its_pod_goes(self) -> None:
-        name = next(iter(self.space.pods("worker")))
+        name = self.workers()[0]
+        self.until(lambda: name in self.squall("fleet").stdout, "the fleet has it")
         self.squall("fleet", "drain", name, "--now")
         pod = self.kubelet.latest(name)
         self.until(lambda: "takes no more jobs" in pod.log, "the worker has left")
@@ -149,7 +164,7 @@ class PodsTest(unittest.TestCase):
         self.evict(name)
 
     def test_a_lost_volume_is_blank_and_founds_nothing_again(self) -> None:
-        job = self.squall("submit", "--wait", "--", "echo", "kept").stdout.split()[0]
+        job = self.first_job()
         before = self.kubelet.latest(SERVERS[1])
         self.space.plane.add_volumes(1)
         self.space.kubectl("delete", "pvc", f"data-{SERVERS[1]}", "--wait=false")
@@ -161,10 +176,10 @@ class PodsTest(unittest.TestCase):
         self.assertEqual([name for name in self.secrets() if "founder" in name], [])
         machines = {(pod.folder / "tmp/machine-id").read_text() for pod in (before, after)}
         self.assertEqual(len(machines), 2)
-        self.assertEqual(self.squall("logs", job).stdout, "kept\n")
+        self.assertIn("squall-job", self.squall("logs", job).stdout)
 
     def test_the_cluster_outlives_an_upgrade_and_its_release(self) -> None:
-        job = self.squall("submit", "--wait", "--", "echo", "kept").stdout.split()[0]
+        job = self.first_job()
         secrets = self.secrets()
         machine = (self.kubelet.latest(SERVERS[0]).folder / "tmp/machine-id").read_text()
         self.space.helm("upgrade", self.values, "--set", "service.type=NodePort")
@@ -174,7 +189,7 @@ class PodsTest(unittest.TestCase):
         self.await_servers()
 
         self.assertEqual(self.secrets(), secrets)
-        self.assertEqual(self.squall("logs", job).stdout, "kept\n")
+        self.assertIn("squall-job", self.squall("logs", job).stdout)
         pod = self.kubelet.latest(SERVERS[0])
         self.assertEqual((pod.folder / "tmp/machine-id").read_text(), machine)
 
