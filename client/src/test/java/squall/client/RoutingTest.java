@@ -1,5 +1,7 @@
 package squall.client;
 
+import java.time.Duration;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -14,9 +16,12 @@ import squall.api.JobsGrpc;
 import squall.api.SubmitReply;
 import squall.api.SubmitRequest;
 
-@Timeout(30)
+@Timeout(120)
 class RoutingTest {
   private static final String JOB = "j35s-0";
+
+  /** Less than a client waits for a new connection, or for one in use. */
+  private static final Duration SLOW = Duration.ofMillis(200);
 
   @AutoClose private final FakeServer first = new FakeServer();
   @AutoClose private final FakeServer leader = new FakeServer();
@@ -73,11 +78,29 @@ class RoutingTest {
 
   @Test
   void clientGoesToNoLeaderThatItWasNotGiven() {
+    int needed = 10 * Router.WORTHWHILE_CALLS;
+    List<Boolean> atFirst;
+    do {
+      atFirst = readsUntilOneIsSlow(needed);
+    } while (atFirst.size() < needed);
+
+    assertThat(atFirst).containsOnly(true);
+  }
+
+  /** After a slow one a client rightly turns to a spare, so only those before it say anything. */
+  private List<Boolean> readsUntilOneIsSlow(int most) {
+    List<Boolean> atFirst = new ArrayList<>();
     try (SquallClient client = client(first.url())) {
-      for (int i = 0; i < 10 * Router.WORTHWHILE_CALLS; i++) {
-        client.job(JOB);
+      for (long lastNanos = System.nanoTime(); atFirst.size() < most; ) {
+        boolean here = isReadAt(first, client);
+        long nowNanos = System.nanoTime();
+        if (nowNanos - lastNanos >= SLOW.toNanos()) {
+          break;
+        }
+        lastNanos = nowNanos;
+        atFirst.add(here);
       }
-      assertThat(first.received(JobRequest.class)).hasSize(10 * Router.WORTHWHILE_CALLS);
     }
+    return atFirst;
   }
 }
