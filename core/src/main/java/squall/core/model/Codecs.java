@@ -8,6 +8,7 @@ import com.google.protobuf.Message;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
+import com.google.protobuf.WireFormat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -52,18 +53,19 @@ public final class Codecs {
     into.position(into.position() + size);
   }
 
-  /** A serialized message, with one more field whose value is serialized already. */
+  /** A serialized message, with one more field whose value is serialized, and is not copied. */
   public static ByteString withField(MessageLite message, int field, ByteString value) {
-    byte[] bytes =
-        new byte[message.getSerializedSize() + CodedOutputStream.computeBytesSize(field, value)];
+    int headBytes = CodedOutputStream.computeBytesSize(field, value) - value.size();
+    byte[] bytes = new byte[message.getSerializedSize() + headBytes];
     try {
       CodedOutputStream out = CodedOutputStream.newInstance(bytes);
       message.writeTo(out);
-      out.writeBytes(field, value);
+      out.writeTag(field, WireFormat.WIRETYPE_LENGTH_DELIMITED);
+      out.writeUInt32NoTag(value.size());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return UnsafeByteOperations.unsafeWrap(bytes);
+    return UnsafeByteOperations.unsafeWrap(bytes).concat(value);
   }
 
   /** An empty set takes no bytes. */

@@ -71,18 +71,16 @@ public final class SingleJob {
 
   /**
    * Its whole spec, serialized, from its batch's {@linkplain BatchSettings#sharedSpec part}.
-   * Messages end to end are read as one. All variables lie together, and no field comes twice.
+   * Messages end to end are read as one. All variables lie together, and no field comes twice. The
+   * shared part is not copied.
    */
   public ByteString spec(ByteString shared, boolean withCommand) {
     FieldCursor field = fields();
     int start = field.start();
     int rest = field.skipAll(JobSpec.COMMAND_FIELD_NUMBER);
-    int command = withCommand ? rest - start : 0;
-    byte[] spec = new byte[command + shared.size() + bytes.length - rest];
-    System.arraycopy(bytes, start, spec, 0, command);
-    shared.copyTo(spec, command);
-    System.arraycopy(bytes, rest, spec, command + shared.size(), bytes.length - rest);
-    return unsafeWrap(spec);
+    return unsafeWrap(bytes, start, withCommand ? rest - start : 0)
+        .concat(shared)
+        .concat(unsafeWrap(bytes, rest, bytes.length - rest));
   }
 
   private FieldCursor fields() {
