@@ -88,3 +88,12 @@ the nine used 15.3 cores, where three of 4 cores had used 10.0 on another host. 
 | ZGC would keep the rig's pauses out of the figures | It does for callers. On the fleet's hosts of 4 cores the loops' work doubled, and run 2 was lost. They now have 6 or 8 cores, and G1 |
 | [The tick](one-tick.md) is needed on VMs: without it run 2's p99 was 235 ms against 131 | In run 6, by turns of 10 s: 96 ms off, 100 on, and 97 with callers' loops exempt. It saves 0.4 of a VM's cores |
 | Peers' loops need no rest on a large server | 109 ms against 131, in that same noisy run 2. We kept it, unproven |
+
+## The second round
+
+### The questions, written before the runs
+
+Nine small servers on one crowded machine showed only the crowding: at x0.15 the median submission took 112 ms. So these need separate machines, the same 24 as before.
+
+1. One short run at x3.25, with each server's threads, pauses and stacks recorded: what holds calls up as the first wave of jobs ends, after a zone goes, and beside a rebuild?
+2. Two whole runs: do `release-day.toml` and `release-day-zone.toml` meet every gate at x3.25 now? If not, what does a trivial program get from the same hosts in the same windows?

@@ -329,6 +329,7 @@ public final class Gossip {
             .putAllDelaysMs(probes.delaysMs())
             .addAllSlowServers(slowServers.vote())
             .setLateMicros(lateness.micros())
+            .setWriteMicros(lateness.writeMicros())
             .setStutterMs(stutters.forMs())
             .addAllUnheard(roster.unheard())
             .addAllReached(roster.reached());

@@ -24,6 +24,7 @@ final class Lateness {
   private final Loop loop;
   private long tickDueMs = Long.MAX_VALUE;
   private double meanMs;
+  private double meanWriteMs;
   private boolean inRound;
   private long roundBeganMs;
   private long roundMs;
@@ -40,6 +41,7 @@ final class Lateness {
             + (inRound ? nowMs - roundBeganMs : roundMs)
             + Math.max(0, writeMs - HARMLESS_WRITE_MS);
     meanMs += (Math.min(waitedMs, LONGEST_MS) - meanMs) / SAMPLES_AVERAGED;
+    meanWriteMs += (Math.min(writeMs, HARMLESS_WRITE_MS) - meanWriteMs) / SAMPLES_AVERAGED;
     tickDueMs = nowMs + PULSE_MS;
     if (!inRound) {
       inRound = true;
@@ -51,6 +53,11 @@ final class Lateness {
   /** It counts a pause that has only just ended too, since a pulse may leave before the tick. */
   int micros() {
     return (int) (1_000 * (meanMs + (double) overdueMs() / SAMPLES_AVERAGED));
+  }
+
+  /** The mean of the log's waits, as far as they are too short to count as lateness. */
+  int writeMicros() {
+    return (int) (1_000 * meanWriteMs);
   }
 
   private long overdueMs() {

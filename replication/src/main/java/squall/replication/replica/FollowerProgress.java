@@ -33,6 +33,7 @@ final class FollowerProgress {
   private final Applier applier;
   private final String server;
   private final IntSupplier transferIds;
+  private final CatchUpPace pace;
   private long start;
   private int attempt;
   private long sent;
@@ -57,6 +58,7 @@ final class FollowerProgress {
     this.applier = applier;
     this.server = server;
     this.transferIds = transferIds;
+    this.pace = new CatchUpPace(context, server);
     this.start = context.reportOf(server).getStart();
     goBackTo(Math.min(limit(), log.lastIndex() - 1));
   }
@@ -132,11 +134,18 @@ final class FollowerProgress {
       snapshot = SnapshotSender.tryStart(context, applier, server, transferIds);
     }
     long window = WINDOWS_BYTES / context.node.groupsLed.get();
+    boolean paced = !Memberships.votes(log.membership(), server);
+    long allowed = paced ? pace.allowedBytes(context.loop.nowMs()) : Long.MAX_VALUE;
     while (!needsSnapshot
         && sent >= log.baseIndex()
         && sent < limit()
-        && bytesInFlight() < window) {
-      send(endOfBatch());
+        && bytesInFlight() < window
+        && allowed > 0) {
+      long end = endOfBatch(Math.min(allowed, BATCH_BYTES));
+      long bytes = log.bytesBetween(sent, end);
+      allowed -= bytes;
+      pace.sent(paced ? bytes : 0);
+      send(end);
     }
     if (idle && sent > sentBefore) {
       carriedRound = latestRound;
@@ -238,11 +247,11 @@ final class FollowerProgress {
     return Memberships.votes(log.membership(), server) ? log.lastIndex() : log.commit();
   }
 
-  private long endOfBatch() {
+  private long endOfBatch(long bytes) {
     long end = sent + 1;
     while (end < limit()
         && end - sent < Consensus.MAX_ENTRIES
-        && log.bytesBetween(sent, end + 1) <= BATCH_BYTES) {
+        && log.bytesBetween(sent, end + 1) <= bytes) {
       end++;
     }
     boolean beforePromotion =

@@ -82,7 +82,7 @@ public final class NodeContext {
       ReplicatedStateMachine.Factory machines) {
     this.self = roster.self();
     this.tuning = tuning;
-    this.snapshotTraffic = new SnapshotThrottle(tuning.snapshotBytesPerSecond());
+    this.snapshotTraffic = new SnapshotThrottle(roster, tuning.snapshotBytesPerSecond());
     this.roster = roster;
     this.clock = clock;
     this.storage = storage;

@@ -167,7 +167,7 @@ final class SnapshotSender {
     unacknowledged.add(chunk);
     send(chunk);
     if (!chunk.hasSaved()) {
-      long pauseMs = node.snapshotTraffic.pauseMs(chunk, context.loop.nowMs());
+      long pauseMs = node.snapshotTraffic.pauseMs(chunk, to, context.loop.nowMs());
       context.loop.schedule(pauseMs, this::resume);
     }
   }

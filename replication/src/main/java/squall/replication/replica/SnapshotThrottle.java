@@ -1,14 +1,29 @@
 package squall.replication.replica;
 
+import squall.replication.peers.Roster;
 import squall.replication.wire.Chunk;
+import squall.replication.wire.Pulse;
 
-/** Spreads a server's snapshot traffic over time. Any loop may use it. */
+/**
+ * Spreads a server's snapshot traffic over time. A rebuild slows down while other work waits at
+ * either end of it. Any loop may use it.
+ *
+ * <p>See journal/paced-rebuilds.md.
+ */
 final class SnapshotThrottle {
+  /** Past this wait, the rate falls in proportion. */
+  private static final double HARMLESS_WAIT_MICROS = 5_000;
+
+  /** A partition is a copy short meanwhile, and the wait may have another cause. */
+  private static final double MOST_SLOWDOWN = 4;
+
+  private final Roster roster;
   private final double bytesPerMs;
   private double freeAtMs;
   private volatile boolean urgent;
 
-  SnapshotThrottle(long bytesPerSecond) {
+  SnapshotThrottle(Roster roster, long bytesPerSecond) {
+    this.roster = roster;
     bytesPerMs = bytesPerSecond / 1000.0;
   }
 
@@ -21,8 +36,23 @@ final class SnapshotThrottle {
     this.urgent = urgent;
   }
 
-  long pauseMs(Chunk chunk, long nowMs) {
-    return chunk.getUrgent() ? 0 : pauseMs(chunk.getSerializedSize(), nowMs);
+  /** The present rate of a rebuild between this server and another. */
+  double bytesPerMs(String peer) {
+    return bytesPerMs / slowdown(peer);
+  }
+
+  long pauseMs(Chunk chunk, String peer, long nowMs) {
+    int weight = (int) (chunk.getSerializedSize() * slowdown(peer));
+    return chunk.getUrgent() ? 0 : pauseMs(weight, nowMs);
+  }
+
+  private double slowdown(String peer) {
+    long micros = Math.max(waitMicros(roster.pulse(roster.self())), waitMicros(roster.pulse(peer)));
+    return Math.clamp(micros / HARMLESS_WAIT_MICROS, 1, MOST_SLOWDOWN);
+  }
+
+  private static long waitMicros(Pulse pulse) {
+    return (long) pulse.getLateMicros() + pulse.getWriteMicros();
   }
 
   /** Counts bytes that have passed, and says how long their stream must now pause. */
