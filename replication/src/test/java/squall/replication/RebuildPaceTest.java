@@ -14,11 +14,11 @@ class RebuildPaceTest {
   private static final int COMMANDS = 100;
 
   @Test
-  void aRebuildSlowsDownWhileWorkWaitsForCoresOrTheDiskButOnlyFourfold() {
+  void aRebuildSlowsDownWhileWorkWaitsForCoresOrTheDiskButOnlyToHalfSpeed() {
     long calmMs = rebuildMs(_ -> {});
 
-    assertThat(rebuildMs(box -> box.host.setCrowding(_ -> 20))).isBetween(2 * calmMs, 5 * calmMs);
-    assertThat(rebuildMs(box -> box.host.disk().setLatency(40, 40))).isGreaterThan(2 * calmMs);
+    assertThat(rebuildMs(box -> box.host.setCrowding(_ -> 20))).isBetween(calmMs * 3 / 2, calmMs * 5 / 2);
+    assertThat(rebuildMs(box -> box.host.disk().setLatency(40, 40))).isGreaterThan(calmMs * 3 / 2);
   }
 
   @Test

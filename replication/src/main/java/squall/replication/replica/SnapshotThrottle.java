@@ -15,7 +15,7 @@ final class SnapshotThrottle {
   private static final double HARMLESS_WAIT_MICROS = 5_000;
 
   /** A partition is a copy short meanwhile, and the wait may have another cause. */
-  private static final double MOST_SLOWDOWN = 4;
+  private static final double MOST_SLOWDOWN = 2;
 
   private final Roster roster;
   private final double bytesPerMs;
