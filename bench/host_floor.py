@@ -2,7 +2,7 @@
 """Times the least that a submission needs of some hosts: their timers, links and disks.
 
     host_floor.py serve PORT FOLDER    on each server's host
-    host_floor.py call HOST:PORT...    on a caller's host, with the servers' zones in turn
+    host_floor.py call HOST:PORT...    on each caller's host, with the servers' zones in turn
 
 A call goes to one host, which passes it to a leader. That sends it to a follower in each other
 zone, and answers once the first has synced it. A server prints how late its timers were, and the
@@ -24,7 +24,7 @@ from pathlib import Path
 from typing import Any
 
 ZONES = 3
-CALLS_PER_S = 100
+CALLS_PER_S = 25
 TIMER_S = 0.005
 
 tasks: set[asyncio.Task[None]] = set()

@@ -52,9 +52,11 @@ case $role in
     ;;
   fleet) part "--part=fleet:$2/${FLEET_PARTS:?}" --connections-per-server=1000000 ;;
   clients)
-    (($2 > 1)) || exec "$floor" call "${floors[@]}" >"$RESULTS/floor" &
+    "$floor" call "${floors[@]}" >"$RESULTS/floor" &
     # A pause of their own would be counted against the servers. Machines make too much garbage for this.
-    export SQUALL_JAVA_OPTS="-XX:-UseG1GC -XX:-UseCompressedOops -XX:+UseZGC -Xmx8g ${SQUALL_JAVA_OPTS:-}"
+    # A VM may stall for seconds when memory is first used, so that is done before the start.
+    heap="-Xms6g -Xmx6g -XX:+AlwaysPreTouch"
+    export SQUALL_JAVA_OPTS="-XX:-UseG1GC -XX:-UseCompressedOops -XX:+UseZGC $heap ${SQUALL_JAVA_OPTS:-}"
     part "--part=clients:$2/${CLIENT_PARTS:?}"
     ;;
   checker)
