@@ -1,6 +1,5 @@
 package squall.server.lease;
 
-import java.util.List;
 import squall.api.Order;
 import squall.replication.Cluster;
 import squall.server.FrontParts;
@@ -29,6 +28,7 @@ public final class WorkerRedirector {
   private final FrontParts parts;
   private final Sessions sessions;
   private long stepsCutOff;
+  private long fleet;
 
   public WorkerRedirector(FrontParts parts, Sessions sessions) {
     this.parts = parts;
@@ -37,8 +37,11 @@ public final class WorkerRedirector {
 
   /** Takes a step, now and from now on. */
   public void start() {
-    boolean unfit =
-        (parts.cluster().isSlow() || parts.store().health().isDownOnlyHere()) && othersHaveRoom();
+    boolean ailing = parts.cluster().isSlow() || parts.store().health().isDownOnlyHere();
+    // It takes each server to be like this one, as the Balancer keeps them even. But the workers
+    // that have left it since it fell ill still need their places.
+    fleet = Math.max(ailing ? fleet : 0, (long) sessions.count() * parts.cluster().members().size());
+    boolean unfit = ailing && othersHaveRoom();
     boolean cutOff =
         parts.cluster().hasGoneBack()
             || (parts.board().anyStalled()
@@ -55,11 +58,9 @@ public final class WorkerRedirector {
     parts.loop().schedule(STEP_MS, this::start);
   }
 
-  /** It takes each server to be like this one, as the {@link Balancer} keeps them even. */
   private boolean othersHaveRoom() {
-    List<Cluster.Member> servers = parts.cluster().members();
-    long others = servers.stream().filter(Cluster.Member::reachable).count() - 1;
-    return (double) sessions.count() * servers.size()
+    long others = parts.cluster().members().stream().filter(Cluster.Member::reachable).count() - 1;
+    return (double) fleet
         <= WORKERS_SHARE * parts.config().thresholds().connections() * Math.max(1, others);
   }
 }
