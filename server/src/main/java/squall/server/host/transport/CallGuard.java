@@ -63,7 +63,7 @@ public final class CallGuard {
       long callBytes,
       ToLongFunction<EventLoop> unsentBytesPerLoop) {
     this.tokens = tokens;
-    load = new Load(serviceLoops, entryMs);
+    load = new Load(serviceLoops, entryMs, CallLoop::nowMs);
     this.unsentBytesPerLoop = unsentBytesPerLoop;
     budgets =
         IntStream.range(0, CallClass.BUDGETS)

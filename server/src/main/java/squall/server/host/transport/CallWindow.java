@@ -37,9 +37,8 @@ final class CallWindow {
 
   private static final int MOST_EARNED = 1_024;
 
-  // So do reads, up to this many lately, while rounds this quick show that the loops have time.
+  /** So do reads, up to this many lately, while the loops have time. */
   private static final int MODEST_READS = 3_000;
-  private static final int QUICK_ROUND_MS = 20;
 
   private final CallClass callClass;
   private final ArrayDeque<IncomingCall> begun = new ArrayDeque<>();
@@ -103,7 +102,7 @@ final class CallWindow {
     size = Math.max(callClass.window(delayMs), Math.min(MOST_EARNED, (int) answeredLately));
     if (callClass == CallClass.READ
         && begunLately < MODEST_READS
-        && load.roundMs() < QUICK_ROUND_MS) {
+        && load.loopsHaveTime()) {
       size = Math.max(size, HEAVY_READS_SHARE * Math.min(MOST_EARNED, (int) begunLately));
     }
     long open = load.openRound();
