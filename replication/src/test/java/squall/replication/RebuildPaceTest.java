@@ -17,7 +17,8 @@ class RebuildPaceTest {
   void aRebuildSlowsDownWhileWorkWaitsForCoresOrTheDiskButOnlyToHalfSpeed() {
     long calmMs = rebuildMs(_ -> {});
 
-    assertThat(rebuildMs(box -> box.host.setCrowding(_ -> 20))).isBetween(calmMs * 3 / 2, calmMs * 5 / 2);
+    assertThat(rebuildMs(box -> box.host.setCrowding(_ -> 20)))
+        .isBetween(calmMs * 3 / 2, calmMs * 5 / 2);
     assertThat(rebuildMs(box -> box.host.disk().setLatency(40, 40))).isGreaterThan(calmMs * 3 / 2);
   }
 
@@ -70,7 +71,8 @@ class RebuildPaceTest {
   private static Box loseAFollower(SimCluster cluster) {
     Box leader = cluster.leader(0);
     List<Box> others = cluster.others(leader);
-    Box spare = others.stream().filter(box -> box.node().heldHere().isEmpty()).findAny().orElseThrow();
+    Box spare =
+        others.stream().filter(box -> box.node().heldHere().isEmpty()).findAny().orElseThrow();
     cluster.others(leader, spare).getFirst().losePower();
     long before = leader.node().counters().snapshotBytesSent();
     cluster.within(30_000, () -> leader.node().counters().snapshotBytesSent() > before + RATE / 2);

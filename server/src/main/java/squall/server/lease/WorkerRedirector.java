@@ -40,7 +40,8 @@ public final class WorkerRedirector {
     boolean ailing = parts.cluster().isSlow() || parts.store().health().isDownOnlyHere();
     // It takes each server to be like this one, as the Balancer keeps them even. But the workers
     // that have left it since it fell ill still need their places.
-    fleet = Math.max(ailing ? fleet : 0, (long) sessions.count() * parts.cluster().members().size());
+    fleet =
+        Math.max(ailing ? fleet : 0, (long) sessions.count() * parts.cluster().members().size());
     boolean unfit = ailing && othersHaveRoom();
     boolean cutOff =
         parts.cluster().hasGoneBack()

@@ -273,6 +273,7 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
         channel.config().setAutoRead(true);
         ClientConnection connection = guard.attachTo(channel);
         connection.noRoom = admitted ? null : CallGuard.full(connections.limit(), "connections");
+        connection.serverIsNearlyFull = connections::isNearlyFull;
         connection.whenKnown = showedToken(channel);
         serve(connection);
         channel.pipeline().fireChannelRegistered().fireChannelRead(first).fireChannelReadComplete();

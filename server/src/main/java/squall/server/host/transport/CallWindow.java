@@ -100,9 +100,7 @@ final class CallWindow {
     begunLately *= kept;
     adaptedMs = nowMs;
     size = Math.max(callClass.window(delayMs), Math.min(MOST_EARNED, (int) answeredLately));
-    if (callClass == CallClass.READ
-        && begunLately < MODEST_READS
-        && load.loopsHaveTime()) {
+    if (callClass == CallClass.READ && begunLately < MODEST_READS && load.loopsHaveTime()) {
       size = Math.max(size, HEAVY_READS_SHARE * Math.min(MOST_EARNED, (int) begunLately));
     }
     long open = load.openRound();

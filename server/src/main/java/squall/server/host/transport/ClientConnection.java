@@ -9,8 +9,10 @@ import java.util.EnumMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import squall.api.Leaders;
 import squall.server.call.Refusal;
 import squall.server.host.security.Tokens;
 
@@ -22,6 +24,13 @@ public final class ClientConnection {
 
   /** A caller's next call may follow within this. A worker whose stream ended has gone. */
   private static final long BETWEEN_CALLS_MS = 3_000;
+
+  // A connection that carries so many calls within this time is busy, for a while after.
+  private static final int BUSY_CALLS = 32;
+  private static final long BUSY_WITHIN_MS = 3_000;
+  private static final long STAYS_BUSY_MS = 10_000;
+
+  private static final String NO_LEADERS = Leaders.UNKNOWN.toString();
 
   final Channel channel;
   final CallLoop loop;
@@ -49,6 +58,8 @@ public final class ClientConnection {
   /** Run when it first shows a valid token. */
   Runnable whenKnown = () -> {};
 
+  BooleanSupplier serverIsNearlyFull = () -> false;
+
   private boolean known;
   private boolean keepsPosition;
   private LongSupplier protocolBytes = () -> 0;
@@ -57,6 +68,9 @@ public final class ClientConnection {
   private volatile int bestRank = NO_RANK;
 
   private volatile long unusedFromMs = Long.MAX_VALUE;
+  private volatile long busyUntilMs = Long.MIN_VALUE;
+  private int countedCalls;
+  private long countedSinceMs = CallLoop.nowMs();
 
   ClientConnection(Channel channel, CallLoop loop) {
     this.channel = channel;
@@ -80,6 +94,12 @@ public final class ClientConnection {
   static boolean isUnusedAt(Channel channel, long nowMs) {
     ClientConnection connection = channel.attr(KEY).get();
     return connection != null && nowMs >= connection.unusedFromMs;
+  }
+
+  /** Any thread may ask. */
+  static boolean isBusy(Channel channel) {
+    ClientConnection connection = channel.attr(KEY).get();
+    return connection != null && CallLoop.nowMs() < connection.busyUntilMs;
   }
 
   public EventLoop thread() {
@@ -123,9 +143,17 @@ public final class ClientConnection {
     return known ? loop.guard.serverUrls() : "";
   }
 
-  /** The partitions' leaders, as text. Empty for a stranger. */
+  /**
+   * The partitions' leaders, as text. Empty for a stranger. A caller that knows them may hold a
+   * connection to every server, so where those are scarce only a busy one is told.
+   */
   public String leaders() {
-    return known ? loop.guard.leaders() : "";
+    if (!known) {
+      return "";
+    }
+    return serverIsNearlyFull.getAsBoolean() && !isBusy(channel)
+        ? NO_LEADERS
+        : loop.guard.leaders();
   }
 
   /** Whether its caller should prefer another server. */
@@ -171,6 +199,12 @@ public final class ClientConnection {
   }
 
   void carries(CallClass callClass) {
+    if (++countedCalls == BUSY_CALLS) {
+      long nowMs = CallLoop.nowMs();
+      busyUntilMs = nowMs - countedSinceMs < BUSY_WITHIN_MS ? nowMs + STAYS_BUSY_MS : busyUntilMs;
+      countedCalls = 0;
+      countedSinceMs = nowMs;
+    }
     if (callClass.rank < bestRank) {
       bestRank = callClass.rank;
       flows.values().forEach(CallQueue.Flow::resume);

@@ -35,6 +35,8 @@ public final class Connections {
   private static final int RESERVED_FILES =
       RocksStore.MAX_OPEN_FILES + 320 + MAX_OVER_LIMIT + MAX_CLOSING;
 
+  private static final double NEARLY_FULL = 0.85;
+
   private static final long OVER_LIMIT_FOR_S = 3;
 
   /** A connection's buffers and half-read headers take up to about a quarter of this. */
@@ -84,6 +86,10 @@ public final class Connections {
     return limit;
   }
 
+  boolean isNearlyFull() {
+    return admitted.get() > NEARLY_FULL * limit;
+  }
+
   synchronized void opened(Channel channel, EventLoop timers) {
     long nowMs = CallLoop.nowMs();
     Map.Entry<Channel, Long> oldest = strangers.firstEntry();
@@ -110,14 +116,20 @@ public final class Connections {
     channel.closeFuture().addListener(_ -> closed(channel));
   }
 
-  /** Whether a connection that has said who it is may stay. */
+  /**
+   * Whether a connection that has said who it is may stay. A worker takes the oldest caller's
+   * place, but passes over busy ones, which are few and carry most of the calls.
+   */
   synchronized boolean admits(Channel channel, boolean worker) {
     if (worker) {
       maybeCallers.remove(channel);
     }
+    int mayPass = Math.min(SEARCHED, maybeCallers.size());
     while (worker && overLimit.contains(channel) && !maybeCallers.isEmpty()) {
       Channel oldest = maybeCallers.removeFirst();
-      if (!ClientConnection.carriesWorkersCalls(oldest)) {
+      if (ClientConnection.isBusy(oldest) && mayPass-- > 0) {
+        maybeCallers.addLast(oldest);
+      } else if (!ClientConnection.carriesWorkersCalls(oldest)) {
         overLimit.remove(channel);
         strangers.put(channel, CallLoop.nowMs());
         evict(oldest);
