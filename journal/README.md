@@ -54,7 +54,8 @@ A file describes the code of its own time, and its figures are of the commits th
 - [Leases in pages, and saves with little to do](leases-in-pages.md). **Partly superseded** by [saves of changes](saves-of-changes.md)
 - [Keeping the store's writes small and smooth](store-and-disk.md)
 - [Compactions in the idle class](idle-compactions.md)
-- [Young jobs as bytes, and what a replica leaves the collector](young-jobs-as-bytes.md)
+- [Young jobs as bytes, and what a replica leaves the collector](young-jobs-as-bytes.md). **Partly superseded:** [only leaders](describing-jobs.md) now cache jobs
+- [What it costs to describe a job](describing-jobs.md)
 - [Compressing outputs at the worker](compressed-outputs.md)
 - [A bound on a server's memory](memory-bound.md)
 

@@ -53,3 +53,25 @@ The record took 0.045 core to compact, where the server had taken about 0.11. So
   Compaction took 42.3 and 43.4 s with the deletes, and 44.3 and 45.6 without. It was reverted.
 
 With the server's own flushes, that is 0.065 core. The rest is probably its colder caches, and was not traced.
+
+## Half as many after all
+
+Once [the leaders' cache](describing-jobs.md) had taken most look-ups away, the trade was another. We wrote a model of what one server stores in a whole run at x1.5: 4.5 million jobs, each with a record, a key and a result, in 120 flushes.
+One run each, a few at a time on a busy host. Look-ups are of random records, in the second half of the run.
+
+| | Compaction, CPU s | Flushes, CPU s | A look-up, µs | Stored, GB |
+|---|---|---|---|---|
+| As it was: after 4 flushes, into a level of 128 MiB | 114; 108 | 16 | 26; 25 | 3.7 |
+| After 8, into 64 MiB, with levels five times apart | 98 | 16 | 27 | 3.7 |
+| After 12, into 64 MiB | 104 | 16 | 26 | 3.7 |
+| After 8, into 256 MiB | 79 | 16 | 28 | 3.7 |
+| After 8, into 512 MiB | 84 | 16 | 27 | 3.7 |
+| **After 8, into 256 MiB, in blocks of 8 KiB** | 71 | 15 | 27 | 3.6 |
+| After 8, into 256 MiB, with values from 640 bytes in blob files | 73 | 17 | 26 | 3.7 |
+| After 8, into 32 MiB, with values from 384 bytes in blob files | 86 | 18 | 28 | 3.7 |
+| The same, from 256 bytes | 48 | 26 | 31 | 5.1 |
+
+We took the sixth: 36% less compacting, for 8% more on a look-up. Its first step needs about twice the free disk, up to 0.4 GB. The last row compacts least, but a third of its gain goes to flushes, which are not idle work,
+and records no longer compress with their neighbours.
+
+Waiting for more flushes gains little by itself. A batch that is larger than the level below it only passes through, and is written once more.
