@@ -10,7 +10,7 @@ So the number of exchanges is the largest lever. Each machine renewed every 5 s 
 
 ## The design
 
-The gate on checkpoints is the floor. A save may wait 5 s, and 25 jobs make one every 1.2 s, so a machine must speak every 6.2 s on average.
+The gate on checkpoints is the floor. If a save may wait 5 s, and 25 jobs make one every 1.2 s, a machine must speak every 6.2 s on average.
 
 | Change | |
 |---|---|
@@ -21,7 +21,7 @@ The gate on checkpoints is the floor. A save may wait 5 s, and 25 jobs make one 
 
 The server allows this with `renew_within_ms`, only from 2,500 workers on, and not while it is overloaded, when renewals are 10 s apart anyway. Workers of 0.5.0 keep their phase.
 
-**The price:** in a large fleet a cancel or an order reaches its job within 7 s, not 5. The median save waits about 0.6 s longer, and the longest as long as before.
+**The price:** in a large fleet a cancel or an order reaches its job within 7 s, not 5. The median save waits a little longer.
 
 ## What it gained
 
@@ -33,10 +33,16 @@ One server, 24,000 machines and no callers, one run each. The host's speed chang
 | Workers' loops over the replicas' loop | 2.97 | 2.54 |
 | The front's walks over its sessions, in % of a core, which went from three a second to one | 2.5 | 0.5 |
 
+## The margin of the gate
+
+At first a save could wait the whole 5 s, as before. But on a fixed phase hardly any save did, and now a fifth of them do: the one that begins each wait. At x1.5 the median went from 2.3 to 2.9 s and the 90th percentile from 4.5 to 5.05 s,
+so a slow spell of one second put far more saves over the gate of 6 s. We had counted only the longest wait.
+
+A worker whose renewals ride now holds a save for 4.4 s. By arithmetic that leaves 15 to 20% fewer exchanges, not 20 to 25%. The table above is of the first form.
+
 ## Not built
 
 | | |
 |---|---|
-| Saves that wait 5.5 s | 7% fewer again, but a fifth of all saves would end within 0.4 s of the gate |
 | Renewals only every 10 s | 3% fewer again. A worker would have less time to get past two dead servers |
 | Answering a message when the next one arrives, while its objects are warm | The gate would then need a message every 3 s |

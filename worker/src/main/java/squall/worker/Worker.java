@@ -374,7 +374,8 @@ public final class Worker {
         gatherMs = message.getGatherMs();
         statusDelayMs = Math.max(STATUS_DELAY_MS, Math.max(gatherMs, message.getRenewWithinMs()));
         claims.speed.setPeriod(message.getSpeedEveryMs());
-        claims.sender.setGather(gatherMs);
+        // Where renewals ride, a save that begins the wait sits out all of it, and needs a margin.
+        claims.sender.setGather(message.getRenewWithinMs() > 0 ? gatherMs * 7 / 8 : gatherMs);
       }
       for (int i = 0; i < message.getAcceptedCount(); i++) {
         claims.sender.onAccepted(message.getAccepted(i));

@@ -136,12 +136,13 @@ class GatheringTest {
       FakeJob job = later.get(step % 25);
       long sequence = step / 25 + 1L;
       rider.copies.get(25 + step % 25).save("step " + step);
-      time.after(5_010, () -> assertThat(job.checkpoint.getSequence()).isEqualTo(sequence));
-      time.advance(1_200);
+      time.after(4_400, () -> assertThat(job.checkpoint.getSequence()).isEqualTo(sequence));
+      time.advance(1_400);
     }
 
     assertThat(whileJobsEnd).isLessThanOrEqualTo(25 + 7);
-    assertThat(rider.messages().size() - before - whileJobsEnd).isBetween(600 / 7, 600 / 6 + 1);
+    assertThat(rider.messages().size() - before - whileJobsEnd)
+        .isBetween(700 / 7, 700 * 10 / 56 + 1);
     assertThat(later).allMatch(job -> job.epoch == 1 && job.state == JobState.JOB_STATE_RUNNING);
   }
 
