@@ -26,6 +26,8 @@ A file describes the code of its own time, and its figures are of the commits th
 - [An election after 0.3 s](quick-elections.md)
 - [Telling a dead peer from a dead connection](peer-links.md)
 - [A slow server](slow-links.md)
+- [A server that stutters](stuttering-server.md)
+- [Pacing a rebuild](paced-rebuilds.md)
 - [Servers in three regions](regions.md)
 - [A server that is starved of CPU](starved-server.md). **Partly superseded** by [credit](credit.md) and [the lease clock](lease-clock.md)
 - [The cluster's time](cluster-time.md)

@@ -1,9 +1,12 @@
 package squall.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import squall.api.SetTeamRequest;
 import squall.api.Team;
@@ -31,6 +34,19 @@ final class TeamQueuesTest {
                 .mapToLong(i -> runs.stream().mapToLong(run -> run.get(i)).sum() / SEEDS))
         .as("mean starts of %s", runs)
         .allMatch(starts -> starts >= 14);
+  }
+
+  /** About one run in four falls short. */
+  @Test
+  @Tag("known-issue")
+  void andEachQueueGetsMostOfItsShareInEveryRun() {
+    boolean always =
+        IntStream.rangeClosed(1, 40)
+            .mapToObj(seed -> startsOnceAllCompete(new Lab(seed, Setup.standard(3))))
+            .allMatch(run -> Collections.min(run) >= 14);
+
+    assertThatThrownBy(() -> assertThat(always).as("always fair").isTrue())
+        .hasMessageContaining("always fair");
   }
 
   private static List<Long> startsOnceAllCompete(Lab lab) {

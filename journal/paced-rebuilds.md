@@ -1,0 +1,29 @@
+# Pacing a rebuild
+
+## The problem
+
+At x3.25 the p99 was 100 to 460 ms for two minutes while a dead server's replicas were rebuilt. The snapshot had a rate, of 32 MiB/s, so we had suspected compactions.
+
+We traced one rebuild on four servers at x0.3 with two partitions, which makes each as large as at x3.25. The host was crowded, so only the shape counts.
+
+| Phase | Took | What the stacks showed | Usual p99 of a second, ms |
+|---|---|---|---|
+| Before | | | About 130 |
+| The leader begins the snapshot | 0.1 s | One task on its replica loop | |
+| The snapshot | About 25 s | No long task | About 160 |
+| The learner catches up | About 8 s | Its replica loop applied entries without rest, for up to 240 ms on end | About 500 |
+
+**The catching up had no rate at all.** The entries that gathered during the snapshot came in windows of 12 MiB or more, on the stream that carries other groups' calls.
+The VM's host also took more cores in those last seconds, so the 500 ms is not all the rebuild's.
+
+## The design
+
+- **A learner gets all that the log gains, and its backlog at the snapshots' rate** (`CatchUpPace`). So it always catches up, however busy the partition is. A voter is never held back, since a commit may need it.
+- **That rate falls while work waits at either end.** The signal is [lateness](stuttering-server.md) plus the log's wait for the disk. Past 5 ms the rate falls in proportion, to half at most.
+- A rebuild that would outlast the log still goes at full speed.
+
+| Option | Outcome |
+|---|---|
+| The time that the front's entries take, as the signal | Not built. It is a mean over all partitions, it includes distance, and a majority hides one server's trouble from it |
+| Down to a quarter of the rate | Built, and run at x3.25 with a zone gone. The VMs were always a little late, so the first three copies took 46, 92 and 115 s. Meanwhile the p99 was 250 to 340 ms, against 145 to 210 before. We could show no gain for that risk |
+| Down to half | Kept |
