@@ -103,7 +103,7 @@ public final class Headcount {
         .collect(toImmutableMap(Map.Entry::getKey, Map.Entry::getValue));
   }
 
-  public static FleetCounts total(Stream<Session> sessions) {
+  private static FleetCounts total(Stream<Session> sessions) {
     FleetCounts.Builder total = FleetCounts.newBuilder();
     sessions.forEach(session -> session.countInto(total));
     return total.build();

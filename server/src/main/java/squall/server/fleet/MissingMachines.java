@@ -34,13 +34,19 @@ public final class MissingMachines {
             "present",
             MachineNames.parser(),
             MachineNames.parser(),
-            asked ->
-                answer(
-                    sessions
-                        .alive()
-                        .map(session -> session.hello().getWorker())
-                        .filter(Set.copyOf(asked.getNamesList())::contains)
-                        .distinct()));
+            asked -> present(sessions, Set.copyOf(asked.getNamesList())));
+  }
+
+  private static CompletableFuture<MachineNames> present(Sessions sessions, Set<String> asked) {
+    Set<String> found = new TreeSet<>();
+    return sessions
+        .visitAlive(
+            session -> {
+              if (asked.contains(session.hello().getWorker())) {
+                found.add(session.hello().getWorker());
+              }
+            })
+        .thenCompose(_ -> answer(found.stream()));
   }
 
   public CompletableFuture<List<String>> find() {

@@ -15,10 +15,20 @@ public final class Recent<Q, A> implements Function<Q, CompletableFuture<A>> {
 
   private final Loop loop;
   private final Sessions sessions;
-  private final Function<Q, A> walk;
-  private final Map<Q, A> answers = new HashMap<>();
+  private final Function<Q, CompletableFuture<A>> walk;
+  private final Map<Q, CompletableFuture<A>> answers = new HashMap<>();
 
   public Recent(Loop loop, Sessions sessions, Function<Q, A> walk) {
+    this(walk.andThen(CompletableFuture::completedFuture), loop, sessions);
+  }
+
+  /** For a walk that may take several turns of the loop. */
+  public static <Q, A> Recent<Q, A> sliced(
+      Loop loop, Sessions sessions, Function<Q, CompletableFuture<A>> walk) {
+    return new Recent<>(walk, loop, sessions);
+  }
+
+  private Recent(Function<Q, CompletableFuture<A>> walk, Loop loop, Sessions sessions) {
     this.loop = loop;
     this.sessions = sessions;
     this.walk = walk;
@@ -27,11 +37,11 @@ public final class Recent<Q, A> implements Function<Q, CompletableFuture<A>> {
   @Override
   public CompletableFuture<A> apply(Q question) {
     if (!sessions.areMany()) {
-      return CompletableFuture.completedFuture(walk.apply(question));
+      return walk.apply(question);
     }
     if (answers.isEmpty()) {
       loop.schedule(KEEP_MS, answers::clear);
     }
-    return CompletableFuture.completedFuture(answers.computeIfAbsent(question, walk));
+    return answers.computeIfAbsent(question, walk).copy();
   }
 }

@@ -48,7 +48,7 @@ public final class SurveyedMachines implements Machines {
     this.sessions = sessions;
     Recent<SlowQuestion, Fleet> recentSlow = new Recent<>(parts.loop(), sessions, this::findSlow);
     slowOnes = new Survey<>(parts, "slow", SlowQuestion.parser(), Fleet.parser(), recentSlow);
-    Recent<Shape, FitCount> recentFits = new Recent<>(parts.loop(), sessions, this::countFits);
+    Recent<Shape, FitCount> recentFits = Recent.sliced(parts.loop(), sessions, this::countFits);
     fits = new Survey<>(parts, "fit", Shape.parser(), FitCount.parser(), recentFits);
     tails = new Survey<>(parts, "tail", TailRequest.parser(), Tail.parser(), this::askWorkers);
   }
@@ -147,25 +147,29 @@ public final class SurveyedMachines implements Machines {
         .thenApply(heard -> heard.orElse(Tails.ABSENT));
   }
 
-  private FitCount countFits(Shape shape) {
+  private CompletableFuture<FitCount> countFits(Shape shape) {
     FitCount.Builder count = FitCount.newBuilder();
     Map<String, Integer> lacks = new TreeMap<>();
-    for (Session session : sessions.alive().toList()) {
-      String lack = lack(session, shape);
-      count.setMachines(count.getMachines() + 1);
-      countIfAbstaining(session, shape, count);
-      if (lack == null) {
-        count.setFitting(count.getFitting() + 1);
-        count.setInDoubt(count.getInDoubt() + (session.status().getInDoubt() ? 1 : 0));
-        count.setShortOfMemory(
-            count.getShortOfMemory() + (isShortOfMemory(session.pull(), shape) ? 1 : 0));
-        count.setShortOfResources(
-            count.getShortOfResources() + (session.pull().resourcesFor(shape) == 0 ? 1 : 0));
-      } else {
-        addLack(lacks, lack, 1);
-      }
+    return sessions
+        .visitAlive(session -> countFit(session, shape, count, lacks))
+        .thenApply(late -> count.putAllLacks(lacks).setIncomplete(late > 0).build());
+  }
+
+  private static void countFit(
+      Session session, Shape shape, FitCount.Builder count, Map<String, Integer> lacks) {
+    String lack = lack(session, shape);
+    count.setMachines(count.getMachines() + 1);
+    countIfAbstaining(session, shape, count);
+    if (lack == null) {
+      count.setFitting(count.getFitting() + 1);
+      count.setInDoubt(count.getInDoubt() + (session.status().getInDoubt() ? 1 : 0));
+      count.setShortOfMemory(
+          count.getShortOfMemory() + (isShortOfMemory(session.pull(), shape) ? 1 : 0));
+      count.setShortOfResources(
+          count.getShortOfResources() + (session.pull().resourcesFor(shape) == 0 ? 1 : 0));
+    } else {
+      addLack(lacks, lack, 1);
     }
-    return count.putAllLacks(lacks).setIncomplete(sessions.countLate() > 0).build();
   }
 
   private static void countIfAbstaining(Session session, Shape shape, FitCount.Builder count) {

@@ -2,6 +2,7 @@ package squall.server.history;
 
 import com.google.common.collect.Maps;
 import java.util.ArrayDeque;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -67,21 +68,29 @@ public final class Historian {
     long startedMs = parts.loop().wallMs();
     turnover = new Turnover(parts.config().leaseMs(), startedMs);
     Recent<Done, Census> census =
-        new Recent<>(
-            parts.loop(),
-            sessions,
-            _ ->
-                Census.newBuilder()
-                    .setCounts(Headcount.total(sessions.alive()))
-                    .setJoins(sessions.joins())
-                    .setRetirements(sessions.retirements())
-                    .setStartedMs(startedMs)
-                    .setMachineMs(machineTime.machineMs())
-                    .setHourlyCost(sessions.alive().mapToDouble(it -> it.hello().getPrice()).sum())
-                    .setCost(fleetCost.total())
-                    .build());
+        Recent.sliced(parts.loop(), sessions, _ -> ownCensus(sessions, startedMs));
     censuses = new Survey<>(parts, "census", Done.parser(), Census.parser(), census);
     parts.loop().execute(this::sampleLater);
+  }
+
+  private CompletableFuture<Census> ownCensus(Sessions sessions, long startedMs) {
+    // As of the moment at which the walk lists its machines.
+    Census.Builder census =
+        Census.newBuilder()
+            .setJoins(sessions.joins())
+            .setRetirements(sessions.retirements())
+            .setStartedMs(startedMs)
+            .setMachineMs(machineTime.machineMs())
+            .setCost(fleetCost.total());
+    FleetCounts.Builder counts = FleetCounts.newBuilder();
+    DoubleSummaryStatistics prices = new DoubleSummaryStatistics();
+    return sessions
+        .visitAlive(
+            session -> {
+              session.countInto(counts);
+              prices.accept(session.hello().getPrice());
+            })
+        .thenApply(_ -> census.setCounts(counts).setHourlyCost(prices.getSum()).build());
   }
 
   public FleetCost fleetCost() {

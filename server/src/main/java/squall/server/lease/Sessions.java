@@ -110,6 +110,9 @@ public final class Sessions {
   /** They lie in an array, so a walk over all need not wait for memory at each. */
   private final Long2ObjectMap<Session> open = new Long2ObjectLinkedOpenHashMap<>();
 
+  /** The same, until one comes or goes. Walks that overlap share it. */
+  private Session @Nullable [] listed;
+
   private final Map<String, Session> newestByMachine = new HashMap<>();
   private final Queue<Gone> gone = EvictingQueue.create(GONE_KEPT);
   private Consumer<Session> onJoin = _ -> {};
@@ -207,6 +210,7 @@ public final class Sessions {
     session.id = ++lastId;
     session.heardMs = loop.nowMs();
     open.put(session.id, session);
+    listed = null;
     newestByMachine.put(MachineIds.of(session.hello()), session);
     count = open.size();
     slots += session.hello().getSlots();
@@ -224,6 +228,7 @@ public final class Sessions {
 
   void remove(Session session) {
     open.remove(session.id);
+    listed = null;
     newestByMachine.remove(MachineIds.of(session.hello()), session);
     sliceEnds.forget(session);
     statusBytes -= session.status().getSerializedSize();
@@ -307,6 +312,17 @@ public final class Sessions {
   public Stream<Session> alive() {
     long now = loop.nowMs();
     return open.values().stream().filter(session -> session.isAlive(now));
+  }
+
+  /**
+   * Shows each that is {@link #alive} to a visitor, and gives how many were not. A large fleet is
+   * walked in slices, since all of it would hold up the loop for tens of milliseconds.
+   */
+  public CompletableFuture<Integer> visitAlive(Consumer<Session> visitor) {
+    if (listed == null) {
+      listed = open.values().toArray(Session[]::new);
+    }
+    return new SessionWalk(loop, listed, visitor).start();
   }
 
   /** Workers that are silent or have lately left unasked. They may just be at another server. */
