@@ -1,12 +1,13 @@
 """Going straight to a partition's leader."""
 
+import math
 import threading
 import unittest
 from unittest import mock
 
 import squall
 from scripted import Json, scripted
-from squall._leaders import WORTHWHILE_CALLS, _partition_number
+from squall._leaders import WORTHWHILE_CALLS, Leaders, _partition_number
 from squall._server import Request
 
 JOB = squall.JobSpec(["true"])
@@ -43,6 +44,16 @@ class LeadersTest(unittest.TestCase):
                 self.assertEqual(leading.call_count, 2)
             finally:
                 thaw.set()
+
+    def test_it_stops_going_to_leaders_when_it_is_told_only_their_servers(self) -> None:
+        leaders = Leaders([mock.Mock(url="http://a", avoid=False, answered_at=math.inf)])
+        read = Request("/v1/jobs/j35x-10003", None, 1, 1, True, "")
+        leaders.hear("1 http://a=0")
+        self.assertIsNotNone(leaders.leader_for(read))
+
+        leaders.hear("0 http://a=")
+
+        self.assertIsNone(leaders.leader_for(read))
 
     def test_it_finds_the_partitions_that_servers_use(self) -> None:
         # The server's LeadersTest has the same cases.

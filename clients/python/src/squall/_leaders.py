@@ -55,7 +55,7 @@ class Leaders:
             count, *servers = text.split(" ")
             by_partition: list[Server | None] = [None] * min(int(count), _HOME + 1)
             for url, _, partitions in (server.rpartition("=") for server in servers):
-                for partition in partitions.split(","):
+                for partition in filter(None, partitions.split(",")):
                     by_partition[int(partition)] = self._given.get(url)
             self._by_partition = by_partition
 

@@ -7,8 +7,10 @@ import com.google.common.hash.Hashing;
 import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
@@ -18,8 +20,9 @@ import java.util.stream.Collectors;
  * {@code 3 https://a:7400=0,2 https://b:7400=1}.
  *
  * @param urls by partition, and empty for one that has no leader
+ * @param servers those that lead any partition, and so are known to be well
  */
-public record Leaders(List<String> urls) {
+public record Leaders(List<String> urls, Set<String> servers) {
   public static final Leaders UNKNOWN = new Leaders(List.of());
 
   /** The name of the HTTP header that asks for them, and of the one that tells them. */
@@ -30,19 +33,31 @@ public record Leaders(List<String> urls) {
   /** In the number of a job's ID, above its home partition: it is of a sweep that is spread. */
   private static final long SPREAD_SWEEP = 3 << 10;
 
+  public Leaders(List<String> urls) {
+    this(urls, urls.stream().filter(url -> !url.isEmpty()).collect(Collectors.toSet()));
+  }
+
+  /** Only the servers, which give no reason to connect to any: {@code 0 https://a:7400=}. */
+  public Leaders withoutPartitions() {
+    return new Leaders(List.of(), servers);
+  }
+
   /** Text that is malformed tells of none. */
   public static Leaders parse(String text) {
     List<String> words = Splitter.on(' ').splitToList(text);
     try {
       int count = Math.min(MOST_PARTITIONS, Integer.parseInt(words.get(0)));
       List<String> urls = new ArrayList<>(Collections.nCopies(count, ""));
+      Set<String> servers = new HashSet<>();
       for (String word : words.subList(1, words.size())) {
         int end = word.lastIndexOf('=');
-        for (String partition : Splitter.on(',').split(word.substring(end + 1))) {
+        servers.add(word.substring(0, end));
+        for (String partition :
+            Splitter.on(',').omitEmptyStrings().split(word.substring(end + 1))) {
           urls.set(Integer.parseInt(partition), word.substring(0, end));
         }
       }
-      return new Leaders(urls);
+      return new Leaders(urls, servers);
     } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
       return UNKNOWN;
     }
@@ -79,6 +94,7 @@ public record Leaders(List<String> urls) {
   @Override
   public String toString() {
     Map<String, List<String>> led = new TreeMap<>();
+    servers.forEach(url -> led.put(url, new ArrayList<>()));
     for (int partition = 0; partition < urls.size(); partition++) {
       led.computeIfAbsent(urls.get(partition), url -> new ArrayList<>()).add("" + partition);
     }

@@ -1,9 +1,11 @@
 package squall.client;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import squall.api.JobRequest;
 import squall.api.Leaders;
@@ -25,6 +27,7 @@ final class Router {
 
   private final Map<String, Way> ways = new HashMap<>();
   private Leaders leaders = Leaders.UNKNOWN;
+  private Set<String> well = new HashSet<>();
   private int calls;
 
   Router(List<Server> given) {
@@ -45,12 +48,25 @@ final class Router {
   /** Such a call is about to go to this server, whose answer may bring the leaders. */
   void using(Server server) {
     if (calls == WORTHWHILE_CALLS && ways.size() > 1) {
-      server.channel().askForLeaders(heard -> leaders = heard);
+      server.channel().askForLeaders(this::hear);
     }
+  }
+
+  void hear(Leaders heard) {
+    leaders = heard;
+    well = new HashSet<>(heard.servers());
+  }
+
+  /**
+   * Whether it led any partition, when the leaders were last told, and has let no call down since.
+   */
+  boolean seemsWell(Server server) {
+    return well.contains(server.url().toString());
   }
 
   /** It has let a call down, and gets no more until it has been heard again. */
   void doubt(Server server) {
+    well.remove(server.url().toString());
     Way way = ways.get(server.url().toString());
     if (way != null) {
       way.doubtedUntilNanos = System.nanoTime() + DOUBT_NANOS;

@@ -1,5 +1,6 @@
 package squall.client;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
@@ -121,7 +122,13 @@ final class Servers {
 
   void demote(Server server) {
     router.doubt(server);
-    if (order.remove(server) && (server.isConnected() || !spares.containsValue(server))) {
+    boolean wasFirst = order.indexOf(server) == 0;
+    boolean wasListed = order.remove(server);
+    if (wasFirst) {
+      // The next may have died long ago, and a call would wait half a second to find that out.
+      Collections.rotate(order, -Math.max(0, Iterables.indexOf(order, router::seemsWell)));
+    }
+    if (wasListed && (server.isConnected() || !spares.containsValue(server))) {
       order.add(server);
     }
     if (System.nanoTime() - dialledNanos >= BETWEEN_DIALS_NANOS) {

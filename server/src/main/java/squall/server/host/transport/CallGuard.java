@@ -48,6 +48,7 @@ public final class CallGuard {
   private volatile Positions positions = Positions.NONE;
   private volatile String serverUrls = "";
   private volatile String leaders = "";
+  private volatile String leadingServers = "";
   private volatile Function<EventLoop, @Nullable SocketLoop> lentLoops = _ -> null;
   private @Nullable Object tokensChecked;
 
@@ -114,6 +115,7 @@ public final class CallGuard {
     String text = now.toString();
     if (!text.equals(leaders)) {
       leaders = text;
+      leadingServers = now.withoutPartitions().toString();
     }
   }
 
@@ -141,6 +143,10 @@ public final class CallGuard {
 
   Positions positions() {
     return positions;
+  }
+
+  String leadingServers() {
+    return leadingServers;
   }
 
   String leaders() {

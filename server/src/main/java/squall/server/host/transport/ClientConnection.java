@@ -12,7 +12,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
-import squall.api.Leaders;
 import squall.server.call.Refusal;
 import squall.server.host.security.Tokens;
 
@@ -29,8 +28,6 @@ public final class ClientConnection {
   private static final int BUSY_CALLS = 32;
   private static final long BUSY_WITHIN_MS = 3_000;
   private static final long STAYS_BUSY_MS = 10_000;
-
-  private static final String NO_LEADERS = Leaders.UNKNOWN.toString();
 
   final Channel channel;
   final CallLoop loop;
@@ -145,14 +142,14 @@ public final class ClientConnection {
 
   /**
    * The partitions' leaders, as text. Empty for a stranger. A caller that knows them may hold a
-   * connection to every server, so where those are scarce only a busy one is told.
+   * connection to every server, so where those are scarce only a busy one is told who leads what.
    */
   public String leaders() {
     if (!known) {
       return "";
     }
     return serverIsNearlyFull.getAsBoolean() && !isBusy(channel)
-        ? NO_LEADERS
+        ? loop.guard.leadingServers()
         : loop.guard.leaders();
   }
 

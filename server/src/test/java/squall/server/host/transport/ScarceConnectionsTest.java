@@ -27,7 +27,8 @@ class ScarceConnectionsTest {
 
     var _ = caller(connections, 0);
 
-    assertThat(quiet.leaders()).isEqualTo(Leaders.UNKNOWN.toString());
+    assertThat(quiet.leaders()).isEqualTo("0 http://a= http://b=");
+    assertThat(Leaders.parse(quiet.leaders())).isEqualTo(LEADERS.withoutPartitions());
     assertThat(Leaders.parse(busy.leaders())).isEqualTo(LEADERS);
   }
 
