@@ -171,7 +171,19 @@ public final class Consensus {
         && message.getTerm() == term;
   }
 
-  /** Has the library check on its leader now, and not when its timer next fires. */
+  /**
+   * Has the library check on its leader, or as the leader on its majority. Call it once a pulse. A
+   * timer of its own would wake the loop for each replica, nearly always for nothing.
+   */
+  public void watch() {
+    if (leads()) {
+      tasks.watchNow();
+    } else {
+      tasks.watchSoon();
+    }
+  }
+
+  /** Has the library check on its leader at once. */
   public void lookForLeader() {
     if (!leader().isEmpty()) {
       tasks.watchNow();

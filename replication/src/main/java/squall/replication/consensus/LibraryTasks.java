@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import squall.platform.Loop;
 
 /**
@@ -73,7 +74,7 @@ final class LibraryTasks implements RaftNodeExecutor {
   @Override
   public void schedule(Runnable task, long delay, TimeUnit unit) {
     switch (task) {
-      case HeartbeatTask _ -> watch(task);
+      case HeartbeatTask _ -> heartbeat = task;
       case PreVoteTimeoutTask _ -> set(task, upToTwice(ELECTION_MS), () -> true, () -> {});
       case LeaderElectionTimeoutTask _ ->
           awaitVotes(giveUpElection, ELECTION_MS << Math.min(failedElections++, MOST_DOUBLINGS));
@@ -88,8 +89,14 @@ final class LibraryTasks implements RaftNodeExecutor {
     }
   }
 
+  /** Lets the library look for a missing leader or majority, if it may act on that. */
   void watchNow() {
-    set(heartbeat, 0, mayWatch, () -> watch(heartbeat));
+    watchIn(() -> 0);
+  }
+
+  /** The same at a random moment of this pulse, so that voters seldom stand together. */
+  void watchSoon() {
+    watchIn(() -> loop.random().nextLong(PULSE_MS));
   }
 
   void leaderKnown() {
@@ -100,9 +107,10 @@ final class LibraryTasks implements RaftNodeExecutor {
     timers.values().forEach(Loop.Timer::cancel);
   }
 
-  private void watch(Runnable task) {
-    heartbeat = task;
-    set(task, upToTwice(PULSE_MS * 2 / 3), mayWatch, () -> watch(task));
+  private void watchIn(LongSupplier delayMs) {
+    if (mayWatch.getAsBoolean()) {
+      set(heartbeat, delayMs.getAsLong(), mayWatch, () -> {});
+    }
   }
 
   private void awaitVotes(Runnable task, long ms) {

@@ -99,6 +99,7 @@ final class Participant implements Consensus.Owner {
     boolean preferred = context.placement().getLeader().equals(context.node.self);
     contactAtMs = nowMs() - LEADER_TIMEOUT_MS + (preferred ? 0 : DEFER_MS);
     consensus.start();
+    consensus.watch();
     changed();
   }
 
@@ -146,6 +147,7 @@ final class Participant implements Consensus.Owner {
     interregnum.lengthMs();
     snapshots.tick();
     follower.tick();
+    consensus.watch();
     if (leader != null) {
       leader.tick();
     } else {
@@ -244,6 +246,7 @@ final class Participant implements Consensus.Owner {
       leader.disconnected(server);
     } else if (server.equals(consensus.leader())) {
       skippedMs += LEADER_TIMEOUT_MS;
+      consensus.watch();
     }
   }
 
