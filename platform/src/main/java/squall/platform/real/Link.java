@@ -39,6 +39,7 @@ final class Link implements PeerConnection.Owner {
   private final List<Outgoing> batch = new ArrayList<>();
   private State state = State.IDLE;
   private @Nullable Channel channel;
+  private boolean written;
   private volatile @Nullable PeerRefusal refusal;
 
   private enum State {
@@ -97,6 +98,13 @@ final class Link implements PeerConnection.Owner {
   }
 
   @Override
+  public boolean hasWritten() {
+    boolean was = written;
+    written = false;
+    return was;
+  }
+
+  @Override
   public void refused(PeerRefusal why) {
     state = State.REFUSED;
     refusal = why;
@@ -144,6 +152,7 @@ final class Link implements PeerConnection.Owner {
         return;
       }
       open.writeAndFlush(nextBatch(open), open.voidPromise());
+      written = true;
     }
   }
 

@@ -1,6 +1,7 @@
 package squall.platform.real;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
@@ -18,13 +19,13 @@ import squall.platform.PeerRefusal;
 /**
  * Either end of one connection: the handshake, then messages from the caller to the called.
  *
- * <p>The caller sends a heartbeat at each tick, and the called sends one if it has heard anything
+ * <p>The caller sends a heartbeat at each tick if it has sent nothing else, and the called sends one if it has heard anything
  * since the last. So the caller notices a fault in either direction, and calls again rather than
  * wait out TCP's backoff. Silence is counted in ticks, so our own pause is not blamed on the peer.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Failures come to exceptionCaught.
 final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
-  private static final long TICK_MS = 400;
+  private static final long TICK_NANOS = MILLISECONDS.toNanos(400);
   private static final int CALLER_SILENT_TICKS = 6;
   private static final int HANDSHAKE_TICKS = 12;
   private static final int CALLED_SILENT_TICKS = 50;
@@ -34,6 +35,11 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
     default void ready() {}
 
     default void writable() {}
+
+    /** Whether it has written a message since it was last asked. */
+    default boolean hasWritten() {
+      return false;
+    }
 
     default void received(String from, ByteString message) {}
 
@@ -69,10 +75,13 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
   @Override
   public void channelActive(ChannelHandlerContext context) {
     send(context, handshake.greeting());
-    ticker =
-        context
-            .executor()
-            .scheduleWithFixedDelay(() -> tick(context), TICK_MS, TICK_MS, MILLISECONDS);
+    planTick(context);
+  }
+
+  /** All connections tick at the same round times, and so share a wake-up. */
+  private void planTick(ChannelHandlerContext context) {
+    long leftNanos = TICK_NANOS - Math.floorMod(System.nanoTime(), TICK_NANOS);
+    ticker = context.executor().schedule(() -> tick(context), leftNanos, NANOSECONDS);
   }
 
   @Override
@@ -119,7 +128,9 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   private void tick(ChannelHandlerContext context) {
-    if (peer != null && (calls || silentTicks == 0) && context.channel().isWritable()) {
+    planTick(context);
+    boolean isDue = calls ? !owner.hasWritten() : silentTicks == 0;
+    if (peer != null && isDue && context.channel().isWritable()) {
       write(context, Frames.writeHeartbeat(context.alloc().ioBuffer(Frames.HEADER_BYTES)));
     }
     int limit = peer == null ? HANDSHAKE_TICKS : calls ? CALLER_SILENT_TICKS : CALLED_SILENT_TICKS;
