@@ -91,8 +91,12 @@ final class Layout {
   List<String> takers(int group, List<String> among) {
     return among.stream()
         .filter(server -> !servers.get(group).contains(server))
-        .filter(server -> room == null || room.fits(group, server))
+        .filter(server -> hasRoom(group, server))
         .toList();
+  }
+
+  private boolean hasRoom(int group, String server) {
+    return room == null || room.fits(group, server);
   }
 
   /** Adds a replica: far from the others, then on the least loaded, then beside strangers. */
@@ -125,7 +129,7 @@ final class Layout {
     for (int group = 0; group <= partitions; group++) {
       List<String> held = movable.test(group) ? servers(group) : List.of();
       for (String from : held.stream().filter(among::contains).toList()) {
-        for (String to : takers(group, among)) {
+        for (String to : among.stream().filter(it -> !held.contains(it)).toList()) {
           long spreadGain = crowding(group, from, "") - crowding(group, to, from);
           int loadGain = group < partitions ? load(from) - load(to) - 1 : 0;
           moves.add(new Move(group, from, to, spreadGain, loadGain));
@@ -136,6 +140,7 @@ final class Layout {
         moves.stream()
             .filter(
                 move -> move.spreadGain() > 0 || (move.spreadGain() == 0 && move.loadGain() > 0))
+            .filter(move -> hasRoom(move.group(), move.to()))
             .max(Comparator.comparingLong(Move::spreadGain).thenComparingInt(Move::loadGain));
     best.ifPresent(
         move -> {

@@ -27,7 +27,8 @@ import squall.server.speed.WantedKinds;
  * loses none. The front's loop owns it. See journal/slow-machines.md.
  */
 public final class SlowMachines {
-  private static final int SHORTEST_CENSUS_MS = 1_000;
+  /** Every server asks every other, so each asks less often where there are many. */
+  private static final int CENSUS_MS_FOR_A_SERVER = 333;
   private static final int PERIODS_WANTED = 4;
 
   private static final int MOST_PROBES = 4;
@@ -141,7 +142,8 @@ public final class SlowMachines {
   }
 
   private void allowCensusLater() {
-    int pauseMs = Math.max(SHORTEST_CENSUS_MS, sessions.speedEveryMs()) / 2;
+    int shortestMs = CENSUS_MS_FOR_A_SERVER * Math.max(3, parts.cluster().members().size());
+    int pauseMs = Math.max(shortestMs, sessions.speedEveryMs()) / 2;
     parts.loop().schedule(pauseMs, () -> censusPlanned = false);
   }
 

@@ -37,6 +37,7 @@ public final class PartitionMachine implements ReplicatedStateMachine {
   public static final int JOBS_READ_AT_ONCE = 16;
 
   private final int number;
+  private final int partitions;
   private final Partition partition;
   private final int leaseMs;
   private final Loop loop;
@@ -64,6 +65,7 @@ public final class PartitionMachine implements ReplicatedStateMachine {
     return (number, loop, state, log) ->
         new PartitionMachine(
             number,
+            partitions,
             Partition.open(number, partitions, new ReplicaStore(state, log)),
             leaseMs,
             loop,
@@ -87,6 +89,7 @@ public final class PartitionMachine implements ReplicatedStateMachine {
 
   private PartitionMachine(
       int number,
+      int partitions,
       Partition partition,
       int leaseMs,
       Loop loop,
@@ -96,6 +99,7 @@ public final class PartitionMachine implements ReplicatedStateMachine {
       LongSupplier workersWaitMs,
       Comparisons comparisons) {
     this.number = number;
+    this.partitions = partitions;
     this.leaseMs = leaseMs;
     this.comparisons = comparisons;
     this.loop = loop;
@@ -238,7 +242,7 @@ public final class PartitionMachine implements ReplicatedStateMachine {
     partition.setLossTerm(leadership.lossTerm());
     leaders.incrementAndGet();
     partition.cacheCommands(() -> Footprints.commandCacheBytes(leaders.get()));
-    ticker = new Ticker(partition, leadership, loop, comparisons.server(), leaseMs, workersWaitMs);
+    ticker = new Ticker(partition, partitions, leadership, loop, comparisons.server(), leaseMs, workersWaitMs);
     ticker.start();
     rollCaller = new RollCaller(leadership, loop, partition.calledInTerm());
     rollCaller.start();

@@ -31,6 +31,9 @@ final class Ticker {
 
   private static final int TICKS_IN_CHECK = 5;
 
+  /** More partitions than this take turns, so that checks cost the same however many there are. */
+  private static final int PARTITIONS_CHECKED = 12;
+
   /** A tick waits this long for the commands of its beat, with which it shares its messages. */
   private static final int COMPANY_MS = 2;
 
@@ -40,6 +43,7 @@ final class Ticker {
   private final String server;
   private final int leaseMs;
   private final int maxUnansweredMs;
+  private final int ticksInCheck;
   private final LongSupplier workersWaitMs;
   private long ticks;
   private long graceUntilMs = Long.MIN_VALUE;
@@ -54,6 +58,7 @@ final class Ticker {
 
   Ticker(
       Partition partition,
+      int partitions,
       Leadership leadership,
       Loop loop,
       String server,
@@ -66,6 +71,7 @@ final class Ticker {
     this.leaseMs = leaseMs;
     this.workersWaitMs = workersWaitMs;
     maxUnansweredMs = leaseMs / PARTS_OF_LEASE;
+    ticksInCheck = Math.max(TICKS_IN_CHECK, TICKS_IN_CHECK * partitions / PARTITIONS_CHECKED);
   }
 
   /** Its first tick charges the leases for the election, ahead of any renewal. */
@@ -127,7 +133,7 @@ final class Ticker {
               .setTickMs(elapsedMs)
               .setGentleTick(isGentle())
               .setGraceMs(graceMs());
-      if (++ticks % TICKS_IN_CHECK == 0) {
+      if (++ticks % ticksInCheck == 0) {
         tick.setCheck(partition.nextCheck().setSeed(loop.random().nextLong()).setLeader(server));
       }
       propose(tick);
