@@ -77,6 +77,7 @@ public final class Board implements HintListener {
   private boolean prefixChanged;
   private long lastLine;
   private long grants;
+  private long changesHeard;
 
   /** The turn of the team served last. One that was idle rejoins here, not far behind. */
   private double turn;
@@ -153,6 +154,13 @@ public final class Board implements HintListener {
     boolean granted = view.grants();
     view.stalled = true;
     rerankIfTurned(view, granted);
+  }
+
+  /** How many changes of lanes and queues it has heard since it was last asked. */
+  long takeChangesHeard() {
+    long heard = changesHeard;
+    changesHeard = 0;
+    return heard;
   }
 
   /** Counts a grant that is on its way, so that the same jobs are not asked for twice. */
@@ -382,6 +390,7 @@ public final class Board implements HintListener {
   }
 
   private void apply(PartitionHints view, Hints hints) {
+    changesHeard += hints.getQueuesCount() + hints.getLanesCount();
     view.version = hints.getVersion();
     view.takeTotals(hints);
     if (hints.getFull()) {

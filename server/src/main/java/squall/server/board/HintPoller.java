@@ -46,6 +46,12 @@ public final class HintPoller {
       int number = partition;
       loop.execute(() -> watch(number));
     }
+    loop.execute(this::reviewRate);
+  }
+
+  private void reviewRate() {
+    partitions.beat().noteHints(board.takeChangesHeard());
+    loop.schedule(1_000, this::reviewRate);
   }
 
   /**

@@ -43,6 +43,12 @@ public final class Linger {
   /** One pause of the collector must not change the beat. */
   private static final int ENTRY_TIMES_AVERAGED = 8;
 
+  /** Changes of lanes and queues that a front hears in a second, for about a fifth of a core. */
+  static final int MOST_HINTS = 100_000;
+
+  /** The longest that a board may be out of date for that. */
+  private static final int LONGEST_HINTS_MS = 1_000;
+
   /** Two clocks that are read in whole milliseconds seem to drift by this much. */
   private static final int JITTER_MS = 1;
 
@@ -59,6 +65,10 @@ public final class Linger {
   private volatile boolean entriesAreSlow;
   private volatile long wallAheadMs;
   private volatile boolean jobsAreShort;
+
+  /** The least time between one partition's hints. It is 0 while there are few enough. */
+  private volatile int hintsApartMs;
+
   private double usualEntryMs;
   private long reviewedMs;
   private long jobsGranted;
@@ -87,6 +97,19 @@ public final class Linger {
   void noteEntryMs(long entryMs) {
     usualEntryMs += (Math.min(entryMs, 2 * SLOW_ENTRY_MS) - usualEntryMs) / ENTRY_TIMES_AVERAGED;
     entriesAreSlow = usualEntryMs >= (entriesAreSlow ? QUICK_ENTRY_MS : SLOW_ENTRY_MS);
+  }
+
+  /**
+   * Called once a second, with the changes of lanes and queues that the board has heard in it. A
+   * lane that changes often is heard once in each answer, so fewer answers bound them.
+   */
+  public void noteHints(long changes) {
+    int usualMs = SLOWEST_MS * BEATS_FOR_GRANTS;
+    if (changes > MOST_HINTS) {
+      hintsApartMs = Math.min(LONGEST_HINTS_MS, Math.max(usualMs, hintsApartMs) + usualMs * (int) Math.min(4, changes / MOST_HINTS));
+    } else if (changes < MOST_HINTS / 2) {
+      hintsApartMs = Math.max(0, hintsApartMs - usualMs);
+    }
   }
 
   /** Called about once a second, with this server's part of the fleet. */
@@ -121,7 +144,7 @@ public final class Linger {
 
   /** How long a front may go without news of new work, if its entries are likely to bring some. */
   public int newsMs() {
-    return crowdMs * beatsForReports * 3 / 2;
+    return Math.max(hintsApartMs, crowdMs * beatsForReports) * 3 / 2;
   }
 
   /** How long other servers' grants and results may go unheard of. It is 0 at a quiet server. */
@@ -187,12 +210,13 @@ public final class Linger {
    * Each answer repeats all that those still on their way will say. See journal/nine-servers.md.
    */
   boolean hintsAreDue(long lastAskedMs, long nowMs) {
-    return wantsEveryHint() || nowMs >= roundUp(lastAskedMs + 1, fleetMs * BEATS_FOR_GRANTS);
+    int everyMs = Math.max(hintsApartMs, fleetMs * BEATS_FOR_GRANTS);
+    return wantsEveryHint() || nowMs >= roundUp(lastAskedMs + 1, everyMs);
   }
 
   /** Whether a new job should be on the board by the time that its submission is answered. */
   boolean wantsEveryHint() {
-    return crowdMs < SLOWEST_MS || jobsAreShort;
+    return hintsApartMs == 0 && (crowdMs < SLOWEST_MS || jobsAreShort);
   }
 
   /**

@@ -6,6 +6,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import squall.platform.sim.World;
 
 class LingerTest {
@@ -39,6 +40,28 @@ class LingerTest {
 
     noteEntries(3, 20);
     assertThat(callersBeatMs()).isEqualTo(5);
+  }
+
+  /** Each lane changes between any two answers, which is the most that a front can be sent. */
+  @ParameterizedTest
+  @ValueSource(ints = {10_000, 40_000, 90_000})
+  void aFrontHearsABoundedNumberOfChangesAndAllOfThemAgainOnceTheyAreFew(int lanes) {
+    beat.review(MANY_WORKERS, 10_000, 10_000);
+    assertThat(answersInASecond()).isEqualTo(20);
+
+    for (int second = 0; second < 30; second++) {
+      beat.noteHints((long) (lanes * answersInASecond()));
+    }
+    assertThat(lanes * answersInASecond()).isBetween(Linger.MOST_HINTS / 2.0, 1.0 * Linger.MOST_HINTS);
+
+    for (int second = 0; second < 20; second++) {
+      beat.noteHints(1_000);
+    }
+    assertThat(answersInASecond()).isEqualTo(20);
+  }
+
+  private double answersInASecond() {
+    return LongStream.range(0, 60_000).filter(ms -> beat.hintsAreDue(ms - 1, ms)).count() / 60.0;
   }
 
   private void noteEntries(int tookMs, int times) {
