@@ -19,9 +19,10 @@ import squall.platform.PeerRefusal;
 /**
  * Either end of one connection: the handshake, then messages from the caller to the called.
  *
- * <p>The caller sends a heartbeat at each tick if it has sent nothing else, and the called sends one if it has heard anything
- * since the last. So the caller notices a fault in either direction, and calls again rather than
- * wait out TCP's backoff. Silence is counted in ticks, so our own pause is not blamed on the peer.
+ * <p>The caller sends a heartbeat at each tick if it has sent nothing else, and the called sends
+ * one if it has heard anything since the last. So the caller notices a fault in either direction,
+ * and calls again rather than wait out TCP's backoff. Silence is counted in ticks, so our own pause
+ * is not blamed on the peer.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Failures come to exceptionCaught.
 final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {

@@ -302,12 +302,11 @@ public final class Gossip {
   }
 
   private void probe(SortedSet<String> servers) {
-    for (String server : servers) {
-      if (!server.equals(roster.self())) {
-        long nowMs = loop.nowMs();
-        probes.sent(server, nowMs);
-        send(server, Probe.newBuilder().setSentAtMs(nowMs));
-      }
+    for (String peer :
+        probes.due(servers.stream().filter(it -> !it.equals(roster.self())).toList())) {
+      long nowMs = loop.nowMs();
+      probes.sent(peer, nowMs);
+      send(peer, Probe.newBuilder().setSentAtMs(nowMs));
     }
   }
 

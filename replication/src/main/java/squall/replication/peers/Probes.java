@@ -3,9 +3,11 @@ package squall.replication.peers;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * Times the way to each peer. A probe goes as an entry does, through the stream that carries them
@@ -32,6 +34,11 @@ final class Probes {
   /** The same between regions, whose routes do change. */
   private static final int USUAL_BETWEEN_REGIONS_FOR_SECONDS = 10;
 
+  /** While all links are well, each tick probes this many, unless that would be too seldom. */
+  private static final int PEERS_IN_TICK = 2;
+
+  private static final int MOST_TICKS_APART = 4;
+
   private static final long LONGEST_MS = 1_000;
   private static final int TICKS_IN_SECOND = 10;
   static final int SECONDS = 10;
@@ -54,6 +61,23 @@ final class Probes {
   }
 
   private final Map<String, Timing> timings = new TreeMap<>();
+  private long rounds;
+
+  /**
+   * Those of some peers that this tick probes. They take turns until a probe is late, so a server
+   * of nine spends no more on this than one of three.
+   */
+  List<String> due(List<String> peers) {
+    boolean anyLate =
+        timings.values().stream().anyMatch(it -> Arrays.stream(it.sumsMs).anyMatch(ms -> ms > 0));
+    int apart =
+        anyLate ? 1 : Math.clamp(Math.ceilDiv(peers.size(), PEERS_IN_TICK), 1, MOST_TICKS_APART);
+    rounds++;
+    return IntStream.range(0, peers.size())
+        .filter(place -> (rounds + place) % apart == 0)
+        .mapToObj(peers::get)
+        .toList();
+  }
 
   void sent(String peer, long nowMs) {
     ArrayDeque<Long> unanswered = timings.computeIfAbsent(peer, _ -> new Timing()).unanswered;

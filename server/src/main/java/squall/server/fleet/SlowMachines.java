@@ -29,6 +29,7 @@ import squall.server.speed.WantedKinds;
 public final class SlowMachines {
   /** Every server asks every other, so each asks less often where there are many. */
   private static final int CENSUS_MS_FOR_A_SERVER = 333;
+
   private static final int PERIODS_WANTED = 4;
 
   private static final int MOST_PROBES = 4;

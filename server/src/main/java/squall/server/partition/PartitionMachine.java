@@ -242,7 +242,9 @@ public final class PartitionMachine implements ReplicatedStateMachine {
     partition.setLossTerm(leadership.lossTerm());
     leaders.incrementAndGet();
     partition.cacheCommands(() -> Footprints.commandCacheBytes(leaders.get()));
-    ticker = new Ticker(partition, partitions, leadership, loop, comparisons.server(), leaseMs, workersWaitMs);
+    ticker =
+        new Ticker(
+            partition, partitions, leadership, loop, comparisons.server(), leaseMs, workersWaitMs);
     ticker.start();
     rollCaller = new RollCaller(leadership, loop, partition.calledInTerm());
     rollCaller.start();

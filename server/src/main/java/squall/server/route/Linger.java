@@ -106,7 +106,10 @@ public final class Linger {
   public void noteHints(long changes) {
     int usualMs = SLOWEST_MS * BEATS_FOR_GRANTS;
     if (changes > MOST_HINTS) {
-      hintsApartMs = Math.min(LONGEST_HINTS_MS, Math.max(usualMs, hintsApartMs) + usualMs * (int) Math.min(4, changes / MOST_HINTS));
+      hintsApartMs =
+          Math.min(
+              LONGEST_HINTS_MS,
+              Math.max(usualMs, hintsApartMs) + usualMs * (int) Math.min(4, changes / MOST_HINTS));
     } else if (changes < MOST_HINTS / 2) {
       hintsApartMs = Math.max(0, hintsApartMs - usualMs);
     }

@@ -52,7 +52,8 @@ class LingerTest {
     for (int second = 0; second < 30; second++) {
       beat.noteHints((long) (lanes * answersInASecond()));
     }
-    assertThat(lanes * answersInASecond()).isBetween(Linger.MOST_HINTS / 2.0, 1.0 * Linger.MOST_HINTS);
+    assertThat(lanes * answersInASecond())
+        .isBetween(Linger.MOST_HINTS / 2.0, 1.0 * Linger.MOST_HINTS);
 
     for (int second = 0; second < 20; second++) {
       beat.noteHints(1_000);
