@@ -167,6 +167,7 @@ A file describes the code of its own time, and its figures are of the commits th
 
 - [Starting a command quickly, and streaming results](command-start-up.md)
 - [Slurm scripts, Python calls and webhooks](other-tools.md)
+- [Rights, and signing in](sign-in.md)
 - [An image and a chart for Kubernetes](kubernetes.md)
 
 ## Testing and the code

@@ -15,7 +15,7 @@ source tools/launch.sh
 source tools/maven.sh
 
 PARTS=(java smoke faults conformance examples python cpython dashboard audit manual tools release
-  kubernetes monitoring lint selftest issues)
+  kubernetes sign-in monitoring lint selftest issues)
 MERGE_PARTS=(java smoke lint issues)
 # Otherwise files would come and go in the folders that the release part is packing.
 export PYTHONDONTWRITEBYTECODE=1
@@ -141,6 +141,7 @@ run_piece() {
     conformance) on_linux python_module unittest "audit/conformance/$2" ;;
     faults) python_module faults --exact "$2" ;;
     dashboard) tools/web/test.sh ;;
+    sign-in) on_linux with_python tools/web/test.sh sign-in ;;
     release) on_linux tools/test-release.sh ;;
     kubernetes) on_linux kubernetes_tests "$2" ;;
     lint) tools/lint.sh ;;

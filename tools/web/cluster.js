@@ -9,7 +9,7 @@ import { fileURLToPath } from "node:url";
 
 /** @import { ChildProcess } from "node:child_process" */
 
-const LAUNCHER = fileURLToPath(new URL("../../squall", import.meta.url));
+export const LAUNCHER = fileURLToPath(new URL("../../squall", import.meta.url));
 const BLOCK = 20;
 
 /** Three real servers and a worker, as `squall up` starts them. */
@@ -103,11 +103,15 @@ export class Cluster {
 
 /** One server with TLS, under the cluster's own authority, and a worker. */
 export class TlsCluster extends Cluster {
+  async choosePort() {
+    this.url ||= `https://127.0.0.1:${await freePorts()}`;
+  }
+
   /** @override */
   async up() {
-    const address = `127.0.0.1:${await freePorts()}`;
+    await this.choosePort();
+    const address = new URL(this.url).host;
     this.squall("cluster", "init", `--dir=${this.dir}/c`, `--server=a=${address}`, "--tls");
-    this.url = `https://${address}`;
     this.variables = { SQUALL_SERVERS: this.url, SQUALL_TOKEN: this.read("c/admin.token") };
     this.start("server", `--config=${this.dir}/c/a/server.toml`);
     this.start("worker", "--slots=4", "--no-cleaner", `--work-dir=${this.work}/only`);
@@ -141,7 +145,7 @@ export class TlsCluster extends Cluster {
 }
 
 /** The first of 19 in a row. Holding the 20th keeps other tests away, as Ports.java explains. */
-async function freePorts() {
+export async function freePorts() {
   for (let first = 30_000; first < 32_760; first += BLOCK) {
     try {
       (await listen(first + BLOCK - 1)).unref();

@@ -32,6 +32,20 @@ class SettingsTest(unittest.TestCase):
         self.assertEqual(self.find(SQUALL_CLUSTER=""), ([HOME], "home"))
         self.assertEqual(self.find(SQUALL_CLUSTER=self.other), ([OTHER], "other"))
 
+    def test_a_login_is_for_its_own_servers_and_names_them_only_if_nothing_else_does(self) -> None:
+        logins = Path(self.home, ".squall/logins")
+        logins.mkdir()
+        login = {"name": "a:b", "token": "mine", "savedMs": "1", "named": REMOTE, "servers": OTHER}
+        (logins / "one.json").write_text(json.dumps(login))
+
+        self.assertEqual(self.find(), ([HOME], "home"))
+        self.assertEqual(self.find(self.other), ([OTHER], "mine"))
+        self.assertEqual(self.find(SQUALL_SERVERS=REMOTE, SQUALL_TOKEN="t"), ([REMOTE], "t"))
+        with self.assertRaisesRegex(ValueError, "There is no token"):
+            self.find(SQUALL_SERVERS=f"{REMOTE},{HOME}")
+        Path(self.home, ".squall/local/cluster.json").unlink()
+        self.assertEqual(self.find(), ([REMOTE], "mine"))
+
     def test_a_named_folder_with_no_cluster_never_falls_back(self) -> None:
         with self.assertRaisesRegex(ValueError, "missing holds no local cluster"):
             self.find(SQUALL_CLUSTER=f"{self.home}/missing")

@@ -28,6 +28,9 @@ _SPARE_CHECK_S = 0.02
 # Through a load balancer, with one server of three frozen, one call in 700 would need more.
 _MOST_OPEN_ATTEMPTS = 6
 
+# A token that another process has left may be old too.
+_MOST_RENEWALS = 3
+
 _LONGEST_USUAL_S = 0.3
 _TIMINGS_AVERAGED = 8
 
@@ -52,10 +55,22 @@ class Cluster:
         self.favourite = random.choice(self.servers)
         self.give_up_after_s = give_up_after_s
         self._usual_s = 0.0
+        self._settings = settings
 
     def call(self, request: Request) -> Json:
         if request.hurried and self.leaders.should_ask():
             request = replace(request, asks_for_leaders=True)
+        login = self._settings.login
+        renewals = 0
+        while login and renewals < _MOST_RENEWALS:
+            renewals += 1
+            call, token = _Call(self, request), login.token
+            try:
+                return call.answer()
+            except errors.DeniedError:
+                if not call.token_was_refused:
+                    raise
+            login.renew(token, self._settings.urls, self._settings.ca_file)
         return _Call(self, request).answer()
 
     def timed(self, took_s: float) -> None:
@@ -110,6 +125,7 @@ class _Call:
         self._failures = 0
         self._overload: Refusal | None = None
         self._may_be_saved = False
+        self.token_was_refused = False
         # The only open attempt's server, and the silence that it is allowed, if that is short.
         self._early: tuple[Server, float] | None = None
 
@@ -193,6 +209,7 @@ class _Call:
             if failure.status == HTTPStatus.TOO_MANY_REQUESTS:
                 self._overload = failure
                 return None
+            self.token_was_refused |= failure.status == HTTPStatus.UNAUTHORIZED
             verdict = _FINAL.get(failure.status, errors.SquallError)(failure.message)
             is_post = self._request.body is not None
             if _keys.holds_for_every_attempt(self._request.path, is_post, failure.status):

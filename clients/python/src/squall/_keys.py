@@ -15,6 +15,7 @@ _KEYED = _CONFLICT_ONLY_BY_KEY | {
     "/v1/tokens/revoke",
     "/v1/cluster/add",
     "/v1/cluster/remove",
+    "/v1/sso",
     "/v1/store",
     "/v1/webhooks",
     "/v1/webhooks/remove",

@@ -111,10 +111,7 @@ class Server:
             )
         secure = parts.scheme == "https"
         self.url = url
-        self.headers = {
-            "Authorization": f"Bearer {settings.secret}",
-            "Content-Type": "application/json",
-        }
+        self._settings = settings
         self.listed = ""
         self.leaders = ""
         self.avoid = False
@@ -126,6 +123,13 @@ class Server:
         self._tls = _tls.trusting(settings.ca_file) if secure and not settings.pin else None
         self._idle: deque[http.client.HTTPConnection] = deque()
         _forks.watch(self)
+
+    @property
+    def headers(self) -> dict[str, str]:
+        return {
+            "Authorization": f"Bearer {self._settings.latest_secret()}",
+            "Content-Type": "application/json",
+        }
 
     def forget_parent(self) -> None:
         # Closing leaves the parent's connections alone, where a shutdown would end them.

@@ -65,8 +65,10 @@ class Client:
     silent, and waits as long as a refusal asks. One that cannot succeed raises a `SquallError`.
 
     Args:
-        servers: URLs. By default SQUALL_SERVERS, or else those of the local cluster.
-        token: By default SQUALL_TOKEN, or else the local cluster's if the servers are its own.
+        servers: URLs. By default SQUALL_SERVERS, or else those of the local cluster or the latest
+            `squall login`.
+        token: By default SQUALL_TOKEN, or else that of `squall login`, which is renewed as needed,
+            or else the local cluster's if the servers are its own.
         cluster: The local cluster, as the folder of `squall up --dir`. It overrides SQUALL_SERVERS
             and SQUALL_TOKEN. By default SQUALL_CLUSTER, or else the folder of a plain `squall up`.
         ca_file: Certificates to trust if the token pins none. By default SQUALL_CA_FILE, or else

@@ -2,6 +2,7 @@ package squall.api;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 
 /** Tokens' roles as people write them. */
 public final class Roles {
@@ -19,6 +20,25 @@ public final class Roles {
       List.of(Right.RIGHT_WAIVE, Right.RIGHT_DELETE, Right.RIGHT_EXEC);
 
   private Roles() {}
+
+  /** A token with no name, and with what a grant allows. */
+  public static Token limits(Grant grant) {
+    Token.Builder limits =
+        Token.newBuilder()
+            .setRole(grant.getRole())
+            .setQueuePrefix(grant.getQueuePrefix())
+            .addAllMay(grant.getMayList())
+            .setOwnOnly(grant.getRole() == Role.ROLE_USER && !grant.getAnyJob());
+    return (grant.hasMaxPriority() ? limits.setMaxPriority(grant.getMaxPriority()) : limits)
+        .build();
+  }
+
+  /** One set of limits for each of a login's grants, or else the token's own. */
+  public static Stream<Token> allLimits(Token token) {
+    return token.getGrantsCount() == 0
+        ? Stream.of(token)
+        : token.getGrantsList().stream().map(Roles::limits);
+  }
 
   /** Such as "exec". */
   public static String word(Right right) {

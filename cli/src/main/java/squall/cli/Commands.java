@@ -35,7 +35,9 @@ public final class Commands {
               "Get started",
               new Entry("demo", "rig.DemoCommand"),
               new Entry("up", "host.UpCommand"),
-              new Entry("down", "host.DownCommand")),
+              new Entry("down", "host.DownCommand"),
+              new Entry("login", "login.LoginCommand"),
+              new Entry("logout", "login.LogoutCommand")),
           new Group(
               "Submit and watch",
               new Entry("submit", "submit.SubmitCommand"),
@@ -81,6 +83,7 @@ public final class Commands {
               new Entry("server", "host.ServerCommand"),
               new Entry("cluster", "host.ClusterCommand"),
               new Entry("token", "host.TokenCommand"),
+              new Entry("sso", "host.SsoCommand"),
               new Entry("doctor", "host.DoctorCommand")),
           new Group(
               "Tools",

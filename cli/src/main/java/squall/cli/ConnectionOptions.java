@@ -14,8 +14,12 @@ import squall.client.ClusterFinder;
 import squall.client.ConnectionSettings;
 import squall.client.PositionKeeper;
 import squall.client.SquallClient;
+import squall.client.StoredLogin;
 
-/** How a command finds its cluster: by options, then variables, then the local cluster's file. */
+/**
+ * How a command finds its cluster: by options, then variables, then a login or the local cluster's
+ * file.
+ */
 public final class ConnectionOptions {
   /** Places these options last in a command's help. */
   private static final int LAST = 1000;
@@ -36,7 +40,8 @@ public final class ConnectionOptions {
       paramLabel = "TOKEN",
       order = LAST + 1,
       description =
-          "Default: SQUALL_TOKEN. Other users of this machine can see this option for a moment.")
+          "Default: SQUALL_TOKEN, or your login. Other users of this machine can see this option"
+              + " for a moment.")
   private @Nullable String token;
 
   @Option(
@@ -66,8 +71,7 @@ public final class ConnectionOptions {
 
   /** A client that gives up after SQUALL_RETRY_FOR, or 10 seconds. */
   public SquallClient connect() {
-    Duration retryFor =
-        terminal.variable("SQUALL_RETRY_FOR").map(Durations::parse).orElse(RETRY_FOR);
+    Duration retryFor = retryFor();
     ConnectionSettings settings = settings();
     return SquallClient.connect(
         settings,
@@ -75,13 +79,17 @@ public final class ConnectionOptions {
         notes(settings));
   }
 
+  public Duration retryFor() {
+    return terminal.variable("SQUALL_RETRY_FOR").map(Durations::parse).orElse(RETRY_FOR);
+  }
+
   private PositionKeeper notes(ConnectionSettings settings) {
+    StoredLogin login = settings.login();
+    String holder = login == null ? settings.token().secret() : login.name() + login.servers();
     return terminal
         .variable("XDG_STATE_HOME")
         .or(() -> terminal.variable("HOME").map(home -> home + "/.local/state"))
-        .<PositionKeeper>map(
-            state ->
-                new PositionFiles(Path.of(state, "squall-positions"), settings.token().secret()))
+        .<PositionKeeper>map(state -> new PositionFiles(Path.of(state, "squall-positions"), holder))
         .orElse(PositionKeeper.NONE);
   }
 
@@ -110,6 +118,10 @@ public final class ConnectionOptions {
   /** The local cluster's folder, if the servers that are meant are its own. */
   public Optional<Path> localDirOfServers() {
     return finder(givenToken()).localDirOfServers();
+  }
+
+  public ClusterFinder finder() {
+    return finder(givenToken());
   }
 
   private ClusterFinder finder(@Nullable String secret) {

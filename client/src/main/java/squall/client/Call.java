@@ -1,5 +1,6 @@
 package squall.client;
 
+import com.google.common.base.Throwables;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.Metadata;
@@ -40,6 +41,9 @@ final class Call<Q, R> {
   private static final long FIRST_BACKOFF_MS = 50;
   private static final long LAST_BACKOFF_MS = 800;
 
+  /** Each of its attempts may be refused, and a token that another process left may be old too. */
+  private static final int MOST_RENEWALS = 8;
+
   private final Caller caller;
   private final MethodDescriptor<Q, R> method;
   private final Q request;
@@ -52,6 +56,7 @@ final class Call<Q, R> {
   private final Map<String, SquallException> lastFailures = new TreeMap<>();
   private int failures;
   private int silences;
+  private int renewals;
   private @Nullable Future<?> timer;
   private @Nullable SquallException refusal;
 
@@ -181,6 +186,41 @@ final class Call<Q, R> {
     } else if (!waitingToRetry) {
       boolean othersUntried = failures < caller.servers().count();
       retryAfter(othersUntried ? Duration.ZERO : failure.retryAfter().orElse(backoff()));
+    }
+  }
+
+  private boolean mayRenewAfter(SquallException failure) {
+    return failure.code() == Status.Code.UNAUTHENTICATED
+        && verdict == null
+        && caller.credential().canBeRenewed()
+        && renewals < MOST_RENEWALS;
+  }
+
+  /** The refused attempt saved nothing. A long poll gets its repeat too, however late it is. */
+  private void renewAndRepeat(String refused) {
+    renewals++;
+    cancelTimer();
+    var unused =
+        caller
+            .credential()
+            .renew(refused)
+            .whenComplete((renewed, failure) -> caller.run(answer, () -> afterRenewal(failure)));
+  }
+
+  private void afterRenewal(@Nullable Throwable failure) {
+    if (ended) {
+      return;
+    }
+    if (verdict != null) {
+      settleIfLast(verdict);
+    } else if (failure == null) {
+      attempt();
+    } else if (Throwables.getRootCause(failure) instanceof SquallException refused) {
+      onVerdict(refused);
+    } else {
+      onVerdict(
+          new SquallException(
+              Status.Code.UNAUTHENTICATED, "The login cannot be renewed: " + failure.getMessage()));
     }
   }
 
@@ -317,6 +357,7 @@ final class Call<Q, R> {
     private FrameChannel.@Nullable FrameCall<Q, R> call;
 
     private @Nullable R reply;
+    private String secret = "";
 
     Attempt(Server server, boolean atLeader) {
       this.server = server;
@@ -354,6 +395,7 @@ final class Call<Q, R> {
           server
               .channel()
               .newFrameCall(method, CallOptions.DEFAULT.withDeadlineAfter(pace.limit()));
+      secret = server.secret();
       call.start(this, new Metadata());
       call.request(1);
       call.sendMessage(request);
@@ -416,7 +458,11 @@ final class Call<Q, R> {
       } else {
         SquallException failure = Failures.of(server.url(), status, trailers);
         lostAnOutcome |= failure.code() == Status.Code.UNAVAILABLE && wasSent();
-        onFailure(server, failure);
+        if (mayRenewAfter(failure)) {
+          renewAndRepeat(secret);
+        } else {
+          onFailure(server, failure);
+        }
       }
     }
   }

@@ -117,6 +117,10 @@ final class Caller {
     return Methods.isRead(method) ? readRetries : otherRetries;
   }
 
+  Credential credential() {
+    return channels.credential();
+  }
+
   Servers servers() {
     return servers;
   }

@@ -32,6 +32,7 @@ import squall.api.Frames;
  */
 public final class Channels implements AutoCloseable {
   private final ConnectionSettings settings;
+  private final Credential credential;
   private final SslProvider provider;
   private final Map<String, SslContext> tlsByProtocol = new ConcurrentHashMap<>();
   private final AtomicReference<String> position = new AtomicReference<>("");
@@ -55,6 +56,7 @@ public final class Channels implements AutoCloseable {
       ConnectionSettings settings, int threads, SslProvider provider, HostNames.LookUp lookUp) {
     this.hostNames = new HostNames(lookUp);
     this.settings = settings;
+    this.credential = new Credential(settings);
     this.provider = provider;
     if (settings.caFile() != null && settings.servers().stream().anyMatch(ServerUrl::tls)) {
       // A file that cannot be used is reported now, rather than on a network thread.
@@ -65,6 +67,10 @@ public final class Channels implements AutoCloseable {
 
   public ConnectionSettings settings() {
     return settings;
+  }
+
+  Credential credential() {
+    return credential;
   }
 
   /** For the channels that are opened from now on. */
@@ -125,7 +131,7 @@ public final class Channels implements AutoCloseable {
       contexts = () -> requireNonNullElseGet(first.getAndSet(null), () -> tls(protocol));
     }
     var greeting =
-        new FrameChannel.Greeting(protocol, settings.token().secret(), position, keeper, contexts);
+        new FrameChannel.Greeting(protocol, credential.secret(), position, keeper, contexts);
     return new FrameChannel(
         new Bootstrap().channelFactory(sockets), hostNames, loop, server, greeting);
   }

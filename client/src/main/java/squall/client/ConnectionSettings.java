@@ -9,9 +9,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param caFile certificates to trust, in PEM, if the token has no pin. With neither, the system's
  *     are trusted.
+ * @param login the stored login that the token is from. A client then gets the next token by
+ *     itself.
  */
 public record ConnectionSettings(
-    List<ServerUrl> servers, AccessToken token, @Nullable Path caFile) {
+    List<ServerUrl> servers,
+    AccessToken token,
+    @Nullable Path caFile,
+    @Nullable StoredLogin login) {
 
   public ConnectionSettings {
     servers = List.copyOf(servers);
@@ -27,6 +32,10 @@ public record ConnectionSettings(
     }
   }
 
+  public ConnectionSettings(List<ServerUrl> servers, AccessToken token, @Nullable Path caFile) {
+    this(servers, token, caFile, null);
+  }
+
   /** From URLs with commas between them, and a token. */
   public static ConnectionSettings of(String servers, String token) {
     return new ConnectionSettings(ServerUrl.parseList(servers), AccessToken.parse(token), null);
@@ -34,13 +43,14 @@ public record ConnectionSettings(
 
   /**
    * Finds the cluster as the `squall` command does: by SQUALL_SERVERS, SQUALL_TOKEN and
-   * SQUALL_CA_FILE, or else the local cluster in SQUALL_CLUSTER or in its default folder.
+   * SQUALL_CA_FILE, or else by what `squall login` has stored, or the local cluster in
+   * SQUALL_CLUSTER or in its default folder.
    */
   public static ConnectionSettings fromEnvironment() {
     return new ClusterFinder(System.getenv()).settings();
   }
 
   public ConnectionSettings withCaFile(@Nullable Path file) {
-    return new ConnectionSettings(servers, token, file);
+    return new ConnectionSettings(servers, token, file, login);
   }
 }

@@ -5,6 +5,7 @@ import java.util.Base64;
 import squall.api.ActRequest;
 import squall.api.AddServerRequest;
 import squall.api.AddWebhookRequest;
+import squall.api.ChangeSsoRequest;
 import squall.api.ExecRequest;
 import squall.api.JobsGrpc;
 import squall.api.OpenFileRequest;
@@ -140,6 +141,9 @@ public final class Keys {
     }
     if (request instanceof RemoveWebhookRequest remove) {
       return (Q) remove.toBuilder().setKey(orRandom(remove.getKey())).build();
+    }
+    if (request instanceof ChangeSsoRequest sso) {
+      return (Q) sso.toBuilder().setKey(orRandom(sso.getKey())).build();
     }
     if (request instanceof Token token && token.getSecret().isEmpty()) {
       return (Q) token.toBuilder().setSecret(Secrets.draw()).build();

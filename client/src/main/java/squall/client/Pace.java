@@ -59,6 +59,7 @@ record Pace(Duration patience, Duration limit) {
           "RemoveServer",
           "SetHomeRegion",
           "TrustServer",
+          "ChangeSso",
           "CreateToken",
           "RevokeToken",
           "Owe",

@@ -28,6 +28,7 @@ final class Server {
   private final Window reads = new Window();
   private final Window changes = new Window();
   private @Nullable FrameChannel channel;
+  private String secret = "";
   private long answers;
   private long answeredNanos = System.nanoTime();
 
@@ -47,11 +48,22 @@ final class Server {
   }
 
   FrameChannel channel() {
-    if (channel == null) {
+    // A connection shows its token once, so a renewed login needs another.
+    String latest = channels.credential().secret();
+    if (channel == null || !latest.equals(secret)) {
+      if (channel != null) {
+        thread.execute(channel::closeOnceIdle);
+      }
+      secret = latest;
       channel = channels.open(url, thread);
       channel.onServers(urls -> onServers.accept(this, urls));
     }
     return channel;
+  }
+
+  /** What its present channel has shown. */
+  String secret() {
+    return secret;
   }
 
   /** Reads have their own, so that a storm of them never holds up a submission. */

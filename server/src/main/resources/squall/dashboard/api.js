@@ -21,7 +21,7 @@ export function useToken(token) {
   sessionStorage.setItem(TOKEN, encodeURIComponent(token.trim()));
 }
 
-export const hasToken = () => Boolean(sessionStorage.getItem(TOKEN));
+export const heldToken = () => sessionStorage.getItem(TOKEN) ?? "";
 
 export const forgetToken = () => sessionStorage.removeItem(TOKEN);
 
@@ -40,7 +40,7 @@ export function abandonCalls() {
  */
 export async function call(path, body) {
   const response = await fetch(`/v1/${path}`, {
-    headers: { Authorization: `Bearer ${sessionStorage.getItem(TOKEN) ?? ""}` },
+    headers: { Authorization: `Bearer ${heldToken()}` },
     signal: AbortSignal.any([inFlight.signal, AbortSignal.timeout(PATIENCE_MS)]),
     ...(body && { method: "POST", body: JSON.stringify(body) }),
   });

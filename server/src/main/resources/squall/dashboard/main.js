@@ -1,19 +1,20 @@
 // Shows the page that the address names, and keeps it current while it is visible.
 
-import { abandonCalls, call, forgetToken, hasToken, Refused, useToken } from "./api.js";
+import { abandonCalls, call, forgetToken, heldToken, Refused, useToken } from "./api.js";
 import { setClock } from "./clock.js";
 import { comparisonPage } from "./comparison.js";
-import { alerts, anchor, card, element, fill, listAddress } from "./dom.js";
+import { alerts, anchor, card, fill, listAddress } from "./dom.js";
 import { number } from "./format.js";
 import { jobPage } from "./job.js";
 import { jobsPage } from "./jobs.js";
 import { overview } from "./overview.js";
 import { keepingFocus, restoreScroll } from "./place.js";
 import { queuesPage } from "./queues.js";
+import { endLogin, returnFromProvider, signInCard } from "./signin.js";
 import { sweepPage } from "./sweep.js";
 import { sweepsPage } from "./sweeps.js";
 import { teamsPage } from "./teams.js";
-import { setViewer } from "./viewer.js";
+import { loginName, setViewer } from "./viewer.js";
 
 /** @import { Content } from "./dom.js" */
 /** @import { Cluster, Page, Update } from "./types.js" */
@@ -116,6 +117,7 @@ async function readCluster(page) {
     cluster = heard;
     setClock(number(heard.nowMs));
     setViewer(heard.caller);
+    fill(byId("viewer"), loginName());
     fill(problems, ...alerts(heard.problems ?? []));
     page.onCluster?.(heard);
   } finally {
@@ -145,7 +147,7 @@ function explain(failure, update) {
   if (!(failure instanceof Refused)) {
     failures.set(update, unanswered());
   } else if (failure.status === 401 || failure.status === 403) {
-    signOut(hasToken() ? failure.message : undefined);
+    signOut(heldToken() ? failure.message : undefined);
   } else if (failure.status === 404) {
     show({ elements: [card("Not found", failure.message)], updates: [] });
   } else {
@@ -153,29 +155,14 @@ function explain(failure, update) {
   }
 }
 
-function signOut(why = "Any token but a worker's will do.") {
-  const input = Object.assign(document.createElement("input"), {
-    type: "password",
-    size: 48,
-    placeholder: "Token",
-    ariaLabel: "Token",
-  });
-  const form = element("form.row", input, element("button", "Sign in"));
-  form.onsubmit = (event) => {
-    event.preventDefault();
-    useToken(input.value);
-    route();
-  };
-  const hint = element(
-    "p.muted",
-    "To make one that can only look: ",
-    element("code", "squall token create NAME --role read-only"),
-  );
+/** @param {string} [why] */
+function signOut(why) {
+  const { elements, start } = signInCard(why, route);
   cluster = undefined;
   fill(problems);
   document.body.classList.add("signed-out");
-  show({ elements: [card("Sign in with a token", element("p", why), form, hint)], updates: [] });
-  input.focus();
+  show({ elements, updates: [] });
+  start();
 }
 
 /** Goes to the job or sweep with that ID, or else searches the sweeps. @param {string} text */
@@ -196,8 +183,11 @@ find.onsubmit = (event) => {
   find.reset();
 };
 byId("sign-out").onclick = () => {
+  if (loginName()) {
+    endLogin();
+  }
   forgetToken();
   signOut();
 };
 addEventListener("hashchange", route);
-route();
+void returnFromProvider().then((why) => (why ? signOut(why) : route()));

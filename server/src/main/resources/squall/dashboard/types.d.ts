@@ -223,6 +223,7 @@ export interface Token {
   queuePrefix?: string;
   ownOnly?: boolean;
   may?: string[];
+  grants?: (Token & { anyJob?: boolean })[];
 }
 
 /** Where some jobs are, and who submitted them. A whole queue has no submitter. */

@@ -10,12 +10,21 @@ export function setViewer(token = {}) {
   viewer = token;
 }
 
+/** Empty unless the viewer came through the provider. */
+export const loginName = () => (viewer.grants?.length ? (viewer.name ?? "") : "");
+
 /** Of a login's name, only the part from its colon counts. @param {string} name */
 const ownerOf = (name = "") => name.slice(Math.max(0, name.indexOf(":")));
 
+/** One set for each of a login's grants, or else the token's own. */
+const allLimits = () =>
+  viewer.grants?.length
+    ? viewer.grants.map((it) => ({ ...it, ownOnly: it.role === "ROLE_USER" && !it.anyJob }))
+    : [viewer];
+
 /** Its rights that cover a queue. @param {string} queue */
 const rightsIn = (queue) =>
-  [viewer].filter(
+  allLimits().filter(
     ({ role = "", queuePrefix = "" }) =>
       ["ROLE_ADMIN", "ROLE_USER"].includes(role) && queue.startsWith(queuePrefix),
   );

@@ -1,11 +1,13 @@
 package squall.cli.host;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import squall.api.Roles;
 import squall.api.Token;
+import squall.cli.CliException;
 
 /** What a user's token may do. */
 final class RightsOptions {
@@ -30,6 +32,14 @@ final class RightsOptions {
     Token.Builder token = Token.newBuilder().setQueuePrefix(queuePrefix);
     may.stream().map(Roles::parseRight).distinct().forEach(token::addMay);
     return maxPriority == null ? token : token.setMaxPriority(maxPriority);
+  }
+
+  /** For the option --expires. 0 if it is not given. */
+  static long validForMs(@Nullable Duration expires) {
+    if (expires != null && expires.toMillis() == 0) {
+      throw CliException.usage("--expires must be more than 0.");
+    }
+    return expires == null ? 0 : expires.toMillis();
   }
 
   /** For a table's column MAY. */

@@ -5,6 +5,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -88,12 +90,7 @@ final class TokenCommand {
     protected int run(SquallClient client) throws IOException {
       Token.Builder wanted =
           rights.token().setName(name).setRole(Roles.parse(role)).setOwnOnly(ownOnly);
-      if (expires != null && expires.toMillis() == 0) {
-        throw CliException.usage(
-            "--expires must be more than 0. Leave it out for a token that never expires.");
-      } else if (expires != null) {
-        wanted.setValidForMs(expires.toMillis());
-      }
+      wanted.setValidForMs(RightsOptions.validForMs(expires));
       if (maxServers != null && maxServers < 1) {
         throw CliException.usage("--max-servers must be at least 1.");
       } else if (maxServers != null) {
@@ -165,15 +162,19 @@ final class TokenCommand {
         table.row(
             token.getName(),
             Roles.word(token.getRole()),
-            RightsOptions.describe(token),
-            token.getQueuePrefix() + "*",
-            token.hasMaxPriority() ? Integer.toString(token.getMaxPriority()) : "-",
+            forEachGrant(token, RightsOptions::describe),
+            forEachGrant(token, it -> it.getQueuePrefix() + "*"),
+            forEachGrant(token, it -> it.hasMaxPriority() ? "" + it.getMaxPriority() : "-"),
             token.getMaxServers() > 0 ? Integer.toString(token.getMaxServers()) : "-",
             Text.time(token.getCreatedMs()),
             token.getExpiresMs() == 0 ? "never" : Text.time(token.getExpiresMs()));
       }
       terminal.println(table.toString());
       return ExitCode.OK;
+    }
+
+    private static String forEachGrant(Token token, Function<Token, String> cell) {
+      return Roles.allLimits(token).map(cell).collect(Collectors.joining(" | "));
     }
   }
 

@@ -52,7 +52,10 @@ final class Views {
       ConnectionSettings given, Stream<ServerUrl> urls, ClusterStatus first) {
     List<CompletableFuture<Optional<View>>> answers =
         urls.distinct()
-            .map(url -> new ConnectionSettings(List.of(url), given.token(), given.caFile()))
+            .map(
+                url ->
+                    new ConnectionSettings(
+                        List.of(url), given.token(), given.caFile(), given.login()))
             .map(one -> CompletableFuture.supplyAsync(() -> ask(one), Thread::startVirtualThread))
             .toList();
     return answers.stream()

@@ -34,6 +34,7 @@ import squall.server.host.config.ServerConfig;
 import squall.server.host.http.ApiServer;
 import squall.server.host.security.TlsFiles;
 import squall.server.host.security.Tokens;
+import squall.server.host.sso.SignIn;
 import squall.server.host.transport.Connections;
 import squall.server.host.transport.LentLoops;
 import squall.server.store.StoreAccess;
@@ -122,6 +123,9 @@ public final class SquallServer {
                 divergences,
                 front.objects().pins())
             .bindService());
+    SignIn signIn = new SignIn(node, tokens, loop);
+    services.add(signIn.service().bindService());
+    api.offer(signIn);
     new Metrics(registry).addAll(platform, node, front.fleets(), divergences, tls);
     api.checkPositions(positions(config, SignedPositions.FOR_CALLERS_BYTES, node::seenPositions));
     api.start(services, () -> node.healthy() && !shouldBeAvoided());

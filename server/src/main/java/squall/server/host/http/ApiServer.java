@@ -32,6 +32,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -46,6 +47,7 @@ import squall.api.Leaders;
 import squall.server.call.Positions;
 import squall.server.host.security.TlsFiles;
 import squall.server.host.security.TokenCheck;
+import squall.server.host.sso.SignIn;
 import squall.server.host.transport.Acceptor;
 import squall.server.host.transport.ApiMethod;
 import squall.server.host.transport.CallGuard;
@@ -101,6 +103,7 @@ public final class ApiServer implements AutoCloseable {
   private final CompletableFuture<Channel> listener = new CompletableFuture<>();
   private final ExecutorService scrapes =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("metrics").daemon().factory());
+  private Optional<SignInRoutes> signIn = Optional.empty();
   private volatile LongSupplier workersWaitMs = () -> 0;
 
   public ApiServer(
@@ -139,7 +142,8 @@ public final class ApiServer implements AutoCloseable {
             .collect(toUnmodifiableMap(each -> each.method().getFullMethodName(), each -> each));
     var scraped = new Pages.Metrics(metrics::scrape, scrapes, options.openMetrics());
     var routes =
-        new HttpRoutes(endpoints.values(), new Pages(guard, healthy, scraped), largeReplies);
+        new HttpRoutes(
+            endpoints.values(), new Pages(guard, healthy, scraped, signIn), largeReplies);
     var acceptor =
         new Acceptor(
             connections,
@@ -203,6 +207,11 @@ public final class ApiServer implements AutoCloseable {
   /** Before the start. Callers are then told how far the cluster has come, and heard on that. */
   public void checkPositions(Positions by) {
     guard.checkPositions(by);
+  }
+
+  /** Before the start. Strangers may then ask for a token. */
+  public void offer(SignIn way) {
+    signIn = Optional.of(new SignInRoutes(way));
   }
 
   /** Ends the calls whose token has been revoked since they began. */

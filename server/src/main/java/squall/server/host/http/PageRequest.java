@@ -3,41 +3,48 @@ package squall.server.host.http;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.util.concurrent.Future;
-import java.util.function.Consumer;
+import java.io.ByteArrayOutputStream;
 
-/** Reads away the body of a request for a page, which takes none, before the page answers. */
+/** Reads the small body of a request that needs no token, before its page answers. */
 final class PageRequest implements Request.Reader {
   private static final int LONGEST_S = 60;
 
-  private final Request request;
-  private final Consumer<Request> page;
-  private final Future<?> timeout;
-  private long bodyBytes;
+  interface Page {
+    void serve(Request request, byte[] body);
+  }
 
-  private PageRequest(Request request, Consumer<Request> page) {
+  private final Request request;
+  private final Page page;
+  private final Future<?> timeout;
+  private final ByteArrayOutputStream body = new ByteArrayOutputStream(0);
+
+  private PageRequest(Request request, Page page) {
     this.request = request;
     this.page = page;
     Runnable refuse = () -> request.respond(JsonReplies.status(503));
     timeout = request.connection.thread().schedule(refuse, LONGEST_S, SECONDS);
   }
 
-  static void serve(Request request, Consumer<Request> page) {
+  static void serve(Request request, Page page) {
     PageRequest reader = new PageRequest(request, page);
     request.readWith(reader);
-    reader.checkSize(request.declaredBytes());
+    var _ = reader.fits(request.declaredBytes());
   }
 
   @Override
   public void read(ByteBuf bytes) {
-    bodyBytes += bytes.readableBytes();
-    checkSize(bodyBytes);
+    if (fits((long) body.size() + bytes.readableBytes())) {
+      body.writeBytes(ByteBufUtil.getBytes(bytes));
+      request.hold(body.size());
+    }
   }
 
   @Override
   public void requestEnded() {
     timeout.cancel(false);
-    page.accept(request);
+    page.serve(request, body.toByteArray());
   }
 
   @Override
@@ -45,10 +52,12 @@ final class PageRequest implements Request.Reader {
     timeout.cancel(false);
   }
 
-  private void checkSize(long bytes) {
+  /** If not, it answers. */
+  private boolean fits(long bytes) {
     if (bytes > OpenRequests.BYTES_EACH) {
       timeout.cancel(false);
       request.respond(JsonReplies.status(413));
     }
+    return bytes <= OpenRequests.BYTES_EACH;
   }
 }

@@ -7,14 +7,16 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import squall.server.call.Calls;
 import squall.server.dashboard.Dashboard;
 import squall.server.host.security.Access;
 import squall.server.host.transport.CallGuard;
 
-/** What is served that is no call: health, metrics and the dashboard. Any event loop may use it. */
+/**
+ * What is served that is no call: health, metrics, signing in and the dashboard. Any event loop may
+ * use it.
+ */
 final class Pages {
   private static final String TEXT = "text/plain; charset=utf-8";
   private static final String PROMETHEUS_TEXT = "text/plain; version=0.0.4; charset=utf-8";
@@ -24,6 +26,7 @@ final class Pages {
   private final CallGuard guard;
   private final BooleanSupplier healthy;
   private final Metrics metrics;
+  private final Optional<SignInRoutes> signIn;
 
   /** Callers that come while it is being made share it. */
   private CompletableFuture<byte[]> scrape = CompletableFuture.completedFuture(new byte[0]);
@@ -31,17 +34,21 @@ final class Pages {
   /** If they are {@code open}, they need no token. */
   record Metrics(Supplier<String> text, Executor thread, boolean open) {}
 
-  Pages(CallGuard guard, BooleanSupplier healthy, Metrics metrics) {
+  Pages(CallGuard guard, BooleanSupplier healthy, Metrics metrics, Optional<SignInRoutes> signIn) {
+    this.signIn = signIn;
     this.guard = guard;
     this.healthy = healthy;
     this.metrics = metrics;
   }
 
-  Optional<Consumer<Request>> at(String path) {
+  Optional<PageRequest.Page> at(String path) {
     return switch (path) {
-      case "/healthz" -> Optional.of(this::sendHealth);
-      case "/metrics" -> Optional.of(this::sendMetrics);
-      default -> Dashboard.at(path).map(file -> request -> send(request, file));
+      case "/healthz" -> Optional.of((request, _) -> sendHealth(request));
+      case "/metrics" -> Optional.of((request, _) -> sendMetrics(request));
+      default ->
+          signIn
+              .flatMap(routes -> routes.at(path))
+              .or(() -> Dashboard.at(path).map(file -> (request, _) -> send(request, file)));
     };
   }
 

@@ -10,10 +10,12 @@ import com.google.protobuf.UnknownFieldSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import squall.api.Limits;
-import squall.api.ListTokensReply;
+import squall.api.Owners;
+import squall.api.Provider;
 import squall.api.Role;
 import squall.api.Roles;
 import squall.api.Secrets;
@@ -22,16 +24,18 @@ import squall.core.model.Codecs;
 import squall.replication.NodeConfig;
 import squall.server.call.Refusal;
 import squall.server.call.Refusal.Kind;
+import squall.server.proto.StoredTokens;
 
 /**
- * All of a cluster's tokens, with a hash in place of each secret. They are one setting, so that one
- * compare-and-set keeps names unique and an admin in place. Immutable.
+ * All of a cluster's tokens, with a hash in place of each secret, and the providers that logins
+ * come from. They are one setting, so that one compare-and-set keeps names unique and an admin in
+ * place, and no login outlives its grant. Immutable.
  */
 public final class TokenTable {
   /** The setting's key, which carries the version of its format. */
   public static final String SETTING = "tokens.1";
 
-  public static final TokenTable EMPTY = new TokenTable(List.of());
+  public static final TokenTable EMPTY = new TokenTable(List.of(), List.of());
 
   private static final int MAX_TOKENS = 1_000;
   private static final int MAX_SEALED_BYTES = 16 << 10;
@@ -41,7 +45,10 @@ public final class TokenTable {
   private final List<Token> hashed;
   private final Map<String, Token> byHash;
 
-  private TokenTable(List<Token> hashed) {
+  private final List<Provider> providers;
+
+  TokenTable(List<Token> hashed, List<Provider> providers) {
+    this.providers = List.copyOf(providers);
     this.hashed = List.copyOf(hashed);
     this.byHash = hashed.stream().collect(toUnmodifiableMap(Token::getSecret, TokenTable::shown));
   }
@@ -59,13 +66,40 @@ public final class TokenTable {
   }
 
   static TokenTable parse(@Nullable ByteString stored) {
-    return stored == null
-        ? EMPTY
-        : new TokenTable(Codecs.parse(ListTokensReply.parser(), stored).getTokensList());
+    if (stored == null) {
+      return EMPTY;
+    }
+    StoredTokens all = Codecs.parse(StoredTokens.parser(), stored);
+    return new TokenTable(all.getTokensList(), all.getProvidersList());
   }
 
   public ByteString stored() {
-    return ListTokensReply.newBuilder().addAllTokens(hashed).build().toByteString();
+    return StoredTokens.newBuilder()
+        .addAllTokens(hashed)
+        .addAllProviders(providers)
+        .build()
+        .toByteString();
+  }
+
+  public List<Provider> providers() {
+    return providers;
+  }
+
+  public Optional<Provider> provider(String name) {
+    return providers.stream().filter(it -> it.getName().equals(name)).findAny();
+  }
+
+  List<Token> hashed() {
+    return hashed;
+  }
+
+  static boolean isLogin(Token token) {
+    return token.getGrantsCount() > 0;
+  }
+
+  /** Logins have room of their own. */
+  private boolean isFull() {
+    return hashed.stream().filter(token -> !isLogin(token)).count() >= MAX_TOKENS;
   }
 
   /** Oldest first, without secrets. */
@@ -104,15 +138,16 @@ public final class TokenTable {
    * first in a full table. The rest stay, and hold again if the clock turns out to have been wrong.
    */
   public TokenTable makingRoomFor(String name, long nowMs) {
-    List<Token> expired = hashed.stream().filter(token -> hasExpired(token, nowMs)).toList();
+    List<Token> expired =
+        hashed.stream().filter(token -> !isLogin(token) && hasExpired(token, nowMs)).toList();
     return expired.stream()
         .filter(token -> token.getName().equals(name))
         .findAny()
         .or(
             () ->
                 expired.stream()
-                    .filter(_ -> hashed.size() >= MAX_TOKENS)
-                    .min(Comparator.comparingLong(Token::getExpiresMs)))
+                    .min(Comparator.comparingLong(Token::getExpiresMs))
+                    .filter(_ -> isFull()))
         .map(token -> without(token.getName()))
         .orElse(this);
   }
@@ -127,7 +162,7 @@ public final class TokenTable {
     if (opensWith(token.getSecret()) != null) {
       throw Kind.CONFLICT.because("Another token has this secret. Draw a new one.");
     }
-    if (hashed.size() >= MAX_TOKENS) {
+    if (isFull()) {
       throw Kind.CONFLICT.because("There are " + MAX_TOKENS + " tokens, the limit. Revoke some.");
     }
     Token entry =
@@ -135,11 +170,15 @@ public final class TokenTable {
             .setUnknownFields(UnknownFieldSet.getDefaultInstance())
             .setSecret(hash(token.getSecret()))
             .build();
-    return new TokenTable(ImmutableList.<Token>builder().addAll(hashed).add(entry).build());
+    return new TokenTable(
+        ImmutableList.<Token>builder().addAll(hashed).add(entry).build(), providers);
   }
 
+  /** For a person's name, without any of their logins. */
   public TokenTable without(String name) {
-    List<Token> left = hashed.stream().filter(token -> !token.getName().equals(name)).toList();
+    String owner = Owners.of(name);
+    List<Token> left =
+        hashed.stream().filter(it -> !Owners.of(it.getName()).equals(owner)).toList();
     if (left.size() == hashed.size()) {
       throw Kind.NOT_FOUND.because("There is no token named '" + Refusal.shorten(name) + "'.");
     }
@@ -147,12 +186,15 @@ public final class TokenTable {
       throw Kind.CONFLICT.because(
           "'" + name + "' is the last admin token that never expires. Create another first.");
     }
-    return new TokenTable(left);
+    return new TokenTable(left, providers);
   }
 
   private static void check(Token token) {
     if (!token.getName().matches("[\\p{L}\\p{N}][\\p{L}\\p{N}._@-]{0,63}")) {
       throw Kind.INVALID.because("A token's name is 1 to 64 letters, digits and any of . _ @ -");
+    }
+    if (isLogin(token) || !token.getProvider().isEmpty()) {
+      throw Kind.INVALID.because("Only a login has `grants` and a `provider`.");
     }
     if (!Secrets.isWellFormed(token.getSecret())) {
       throw Kind.INVALID.because(
@@ -174,6 +216,10 @@ public final class TokenTable {
       throw Kind.INVALID.because(
           "Only a token that may join carries an authority, of up to 16 KiB.");
     }
+    checkLimits(token);
+  }
+
+  static void checkLimits(Token token) {
     if (token.getRole() != Role.ROLE_USER
         && (token.hasMaxPriority() || !token.getQueuePrefix().isEmpty())) {
       throw Kind.INVALID.because("Only a user's token can be held to queues or to a priority.");

@@ -33,7 +33,10 @@ public final class Tokens implements TokenCheck {
   private static final long CATCH_UP_MS = 1_000;
 
   private static final int MAX_WAITING = 4_096;
-  private static final int CHANGE_ATTEMPTS = 5;
+
+  /** In a rush of logins every server has a change to make, and only one wins each round. */
+  private static final int CHANGE_ATTEMPTS = 30;
+
   private static final String SCHEME = "Bearer ";
 
   /** The pass of the call that a service is being given. */
@@ -147,6 +150,16 @@ public final class Tokens implements TokenCheck {
   public CompletableFuture<TokenTable> change(
       Pass editor, Stamp stamp, UnaryOperator<TokenTable> edit) {
     return change(stamp, table -> edit.apply(holding(editor, table)), CHANGE_ATTEMPTS);
+  }
+
+  /** The same for a login or a logout, which brings another proof than a token. On the loop. */
+  public CompletableFuture<TokenTable> change(UnaryOperator<TokenTable> edit) {
+    return change(Stamp.NONE, edit, CHANGE_ATTEMPTS);
+  }
+
+  /** As last heard. Any thread may ask. */
+  public TokenTable known() {
+    return current().table();
   }
 
   /** Fails unless the latest table still holds a token. Call it on the loop. */
@@ -272,8 +285,11 @@ public final class Tokens implements TokenCheck {
 
   private static Refusal expired(Token token) {
     return Kind.UNAUTHENTICATED.because(
-        "The token '%s' expired at %s. Its jobs go on. Ask an admin for a new one."
-            .formatted(token.getName(), time(token.getExpiresMs())));
+        "The token '%s' expired at %s. Its jobs go on. %s"
+            .formatted(
+                token.getName(),
+                time(token.getExpiresMs()),
+                TokenTable.isLogin(token) ? "Sign in again." : "Ask an admin for a new one."));
   }
 
   private static Instant time(long unixMs) {

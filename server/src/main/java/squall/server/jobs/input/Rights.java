@@ -1,8 +1,11 @@
 package squall.server.jobs.input;
 
+import static java.util.stream.Collectors.joining;
+import static squall.api.Roles.allLimits;
 import static squall.server.call.Refusal.Kind.FORBIDDEN;
 import static squall.server.jobs.input.Checks.quote;
 
+import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +19,9 @@ import squall.api.Verb;
 /**
  * All that a token may and may not do within its role, which {@code Access} has checked. Nothing
  * else reads a token's limits. Every protocol reaches the services that ask here.
+ *
+ * <p>A login with several grants has several sets of limits. It may do what any one of them allows,
+ * so a right from one never applies in the queues of another.
  */
 public final class Rights {
   private Rights() {}
@@ -91,24 +97,41 @@ public final class Rights {
     }
   }
 
-  public static boolean covers(Token limits, String queue) {
+  /** Whether it may use that queue. With "", whether it may use them all. */
+  public static boolean reaches(Token token, String queue) {
+    return any(token, limits -> covers(limits, queue));
+  }
+
+  /** Those of the queues that it may use. */
+  public static List<String> prefixes(Token token) {
+    return allLimits(token).map(Token::getQueuePrefix).distinct().toList();
+  }
+
+  private static boolean covers(Token limits, String queue) {
     return queue.startsWith(limits.getQueuePrefix());
   }
 
   private static boolean any(Token token, Predicate<Token> test) {
-    return test.test(token);
+    return test.test(token) || (token.getGrantsCount() > 1 && allLimits(token).anyMatch(test));
   }
 
   private static void require(
       Token token, String queue, Function<Token, @Nullable String> objection) {
-    String why =
-        covers(token, queue)
-            ? objection.apply(token)
-            : "may use only queues that start with %s, and this is in %s"
-                .formatted(quote(token.getQueuePrefix()), quote(queue));
-    if (why != null) {
-      throw FORBIDDEN.because("The token %s %s.".formatted(quote(token.getName()), why));
+    if (any(token, limits -> covers(limits, queue) && objection.apply(limits) == null)) {
+      return;
     }
+    String why =
+        allLimits(token)
+            .filter(limits -> covers(limits, queue))
+            .findFirst()
+            .map(objection)
+            .orElseGet(
+                () ->
+                    "may use only queues that start with %s, and this is in %s"
+                        .formatted(
+                            prefixes(token).stream().map(Checks::quote).collect(joining(" or ")),
+                            quote(queue)));
+    throw FORBIDDEN.because("The token %s %s.".formatted(quote(token.getName()), why));
   }
 
   private static boolean reachesOthers(Token limits, Deed deed) {

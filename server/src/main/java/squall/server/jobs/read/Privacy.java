@@ -7,18 +7,19 @@ import static squall.server.call.Refusal.Kind.INVALID;
 import static squall.server.call.Refusal.Kind.NOT_FOUND;
 import static squall.server.jobs.input.Checks.quote;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import squall.api.Input;
 import squall.api.Limits;
 import squall.api.Role;
 import squall.api.Token;
 import squall.core.model.ObjectName;
 import squall.core.proto.ObjectsQuery;
+import squall.core.proto.ObjectsReply;
 import squall.core.proto.SourceInQueues;
 import squall.core.proto.Submit;
 import squall.server.call.Calls;
@@ -36,11 +37,11 @@ import squall.server.store.PartitionRecords;
 public record Privacy(Finder finder) {
   /** Whether any queue is closed to it. */
   public static boolean limits(Token token) {
-    return !submits(token) || !token.getQueuePrefix().isEmpty();
+    return !mayRead(token, "");
   }
 
   static boolean mayRead(Token token, String queue) {
-    return submits(token) && Rights.covers(token, queue);
+    return submits(token) && Rights.reaches(token, queue);
   }
 
   /** A service that no host guards has a caller with no role. */
@@ -121,12 +122,14 @@ public record Privacy(Finder finder) {
 
   private CompletableFuture<Boolean> checkUpload(Token token, ObjectName name) {
     PartitionRecords records = new PartitionRecords(finder.partitions());
-    SourceInQueues.Builder use =
-        SourceInQueues.newBuilder().setSource(name.folder()).setQueuePrefix(token.getQueuePrefix());
-    return Calls.all(
-            IntStream.range(0, submits(token) ? records.count() : 0)
-                .mapToObj(each -> records.ask(each, ObjectsQuery.newBuilder().setUsedIn(use)))
-                .toList())
+    List<CompletableFuture<ObjectsReply>> asked = new ArrayList<>();
+    for (String prefix : submits(token) ? Rights.prefixes(token) : List.<String>of()) {
+      var use = SourceInQueues.newBuilder().setSource(name.folder()).setQueuePrefix(prefix);
+      for (int each = 0; each < records.count(); each++) {
+        asked.add(records.ask(each, ObjectsQuery.newBuilder().setUsedIn(use)));
+      }
+    }
+    return Calls.all(asked)
         .thenApply(
             replies -> {
               if (replies.stream().noneMatch(reply -> reply.getYes(0))) {

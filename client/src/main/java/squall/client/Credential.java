@@ -1,0 +1,43 @@
+package squall.client;
+
+import java.util.concurrent.CompletableFuture;
+
+/** The secret that new connections show. A login's is replaced once it is refused. Thread-safe. */
+final class Credential {
+  private final ConnectionSettings settings;
+  private volatile String secret;
+  private CompletableFuture<?> renewal = CompletableFuture.completedFuture(true);
+
+  Credential(ConnectionSettings settings) {
+    this.settings = settings;
+    secret = settings.token().secret();
+  }
+
+  String secret() {
+    return secret;
+  }
+
+  boolean canBeRenewed() {
+    return settings.login() != null;
+  }
+
+  /** All calls that were refused share one renewal, on a thread of its own. */
+  synchronized CompletableFuture<?> renew(String refused) {
+    StoredLogin login = settings.login();
+    if (login == null || !secret.equals(refused)) {
+      return CompletableFuture.completedFuture(true);
+    }
+    if (renewal.isDone()) {
+      LoginCalls calls = new LoginCalls(settings.servers(), settings.caFile());
+      renewal =
+          CompletableFuture.runAsync(() -> secret = login.renew(refused, calls), Credential::start);
+    }
+    return renewal;
+  }
+
+  private static void start(Runnable task) {
+    Thread thread = new Thread(task, "squall-login");
+    thread.setDaemon(true);
+    thread.start();
+  }
+}
