@@ -64,6 +64,7 @@ A file describes the code of its own time, and its figures are of the commits th
 ## The cost of a call
 
 - [One pipeline for a call](one-pipeline.md)
+- [Fewer exchanges with each machine](fewer-exchanges.md)
 - [Beats that follow the load, and fewer checks](quiet-links.md)
 - [A tick, against waking for each message](one-tick.md). **Superseded:** it lost, and [one pipeline](one-pipeline.md) has what came instead
 - [gRPC and JSON on bare Netty](bare-netty.md)
@@ -80,6 +81,7 @@ A file describes the code of its own time, and its figures are of the commits th
 - [Stalls under the fleet's load](stalls-under-load.md)
 - [What bounds a server](what-bounds-a-server.md)
 - [Starting on a quarter of a core](cold-start.md)
+- [A heap that stays where it is](short-pauses.md)
 - [What only showed at size](thousand-hosts.md)
 
 ## Overload

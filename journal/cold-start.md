@@ -192,4 +192,24 @@ The wider window had failed the tests of lasting overload before. The last row's
 
 The form that was built differs from that row, and has not been timed by itself.
 
+## Why compiling ahead stalls a starved server
+
+We profiled three servers that shared one core, with `AOTCompileEagerly`. The quick compiler's thread spent **85% of its time choosing its next method,** and compiled about 22 a second.
+HotSpot scans its whole queue for each choice, and the flag puts thousands of methods there at once. So the work grows with the square of the queue, and each scan finds its caches cold on a core that others share.
+Without the flag, on four cores, choosing took at most an eighth of that thread.
+
+No flag bounds the queue, and a server cannot know at its start whether its cores will be its own. So the flag stays off. On a third of a core each, servers without it accepted hardly any jobs in 40 s either.
+
+| Looked at, and not changed | |
+|---|---|
+| Compiling with no uncommon traps | 4,785 compilations by the optimising compiler against 5,130, side by side, for no less CPU. Only a seventh of its work is recompiling |
+| A longer training | Of about 4,500 methods that become hot, 2,400 already skip the slow, profiling form. The optimising compiler's work, which is three quarters of all compiling, would be the same |
+
+## Large calls took many turns to arrive
+
+A loop read one TLS record of each socket in a turn, so that no connection's calls could fill it. But a cold loop has few turns, and a call of a thousand jobs is several records long.
+The rest of a message that has been given room begins no further call, so it is now read at once, up to 256 KiB in a turn (`SocketReads`).
+
+We could not time that on our crowded host, where the rig's own cold start left the server half idle for 8 s.
+
 Later runs on idle machines are in [performance](../docs/performance.md#against-050), for x1, and in [where the time goes](where-the-time-goes.md#each-change-by-itself), for x1.5.

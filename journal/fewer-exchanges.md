@@ -40,6 +40,31 @@ so a slow spell of one second put far more saves over the gate of 6 s. We had co
 
 A worker whose renewals ride now holds a save for 4.4 s. By arithmetic that leaves 15 to 20% fewer exchanges, not 20 to 25%. The table above is of the first form.
 
+## Censuses
+
+Counting the fleet, and the machines that could run a failed job, walked all sessions two or three times in one task. At 24,000 machines that held up the front's loop for about 25 ms of each second, in tasks of up to 18 ms.
+Submissions of several jobs pass that loop. Each census is now one walk, in slices of 2,000 (`SessionWalk`). That was not timed by itself.
+
+## What is left, against the floor
+
+One server with 20,400 to 24,000 machines and no callers, after the first three changes, in % of a core on the crowded host:
+
+| | | Could go |
+|---|---|---|
+| The kernel: sending, receiving, sleeping and waking | 15 | None. On loopback a send also pays for the receiver's side and for waking the rig |
+| The TLS engine | 6 | None, short of our own code for its records |
+| Reading and checking the messages | 6 | 1.4, which inflates each output to check it |
+| Netty's handlers and ours | 13 | About 5, with our own handler over the TLS engine |
+| The front: handing commands over, shipping them, and answers | 10 | About 3, on the direct path |
+| The front: all else | 6 | |
+| The replicas | 16 | |
+| The log; the collector | 4; 5 | |
+
+**Workers' commands stay on the front's loop.** The direct path would move those 10 to the workers' loops, and save only the hand-offs in them. Offers, credit and grants need the board, so each message would still reach the front.
+Each of three loops would also ship to every partition by itself, which triples the shipments. The front's loop takes 0.3 core at x2.5, so it is not the limit either.
+
+Our own handler for TLS records would save about 3% of a server. We did not build it: it would have to repeat all of Netty's care with partial records, closing and key updates.
+
 ## Not built
 
 | | |
