@@ -14,8 +14,8 @@ test("a sweep of short jobs that needs more slots is late, and no more run than 
   const sweep = cluster.squall("submit", ...options, "--", "sleep", "1");
   await signIn();
 
-  // That is 1 slot on a quick machine, and more on one that is slow to start a process.
-  await sees(row("Campaigns", "short"), /short by about \d+ slots?\b/);
+  // That is 1 slot on a quick machine, and 6 on one that takes another second to start a process.
+  await sees(row("Campaigns", "short"), /short by about [1-6] slots?\b/);
 
   const running = page.locator(".tile", { hasText: /^Running/ });
   await sees(running, /of \d+ leased/);

@@ -97,8 +97,12 @@ public final class FakeCluster extends JobsGrpc.JobsImplBase implements AutoClos
   }
 
   public Desk desk() {
+    return deskThatRetriesFor("1m");
+  }
+
+  public Desk deskThatRetriesFor(String duration) {
     return new Desk(
-        Map.of("SQUALL_SERVERS", url(), "SQUALL_TOKEN", "t", "SQUALL_RETRY_FOR", "1500ms"));
+        Map.of("SQUALL_SERVERS", url(), "SQUALL_TOKEN", "t", "SQUALL_RETRY_FOR", duration));
   }
 
   public static Job.Builder job(int index, JobState state) {

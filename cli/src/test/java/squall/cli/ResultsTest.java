@@ -268,7 +268,7 @@ class ResultsTest {
     cluster.failNextCalls(3);
     Path cursor = dir.resolve("cursor");
     String[] follow = {"results", "s1", "--follow", "--cursor-file", cursor.toString()};
-    assertThat(desk.run(follow).out()).hasLineCount(3);
+    assertThat(cluster.deskThatRetriesFor("1500ms").run(follow).out()).hasLineCount(3);
     assertThat(desk.run(follow).out()).isEmpty();
     Files.writeString(cursor, "2");
     assertThat(desk.run(follow).out()).hasLineCount(1).contains("s1:3");
@@ -280,7 +280,8 @@ class ResultsTest {
     cluster.failNextCalls(Integer.MAX_VALUE);
     delayedExecutor(4, SECONDS).execute(() -> cluster.failNextCalls(0));
 
-    Desk.Run run = desk.run("results", "s1", "--follow", "--format", format);
+    Desk.Run run =
+        cluster.deskThatRetriesFor("1500ms").run("results", "s1", "--follow", "--format", format);
 
     assertThat(run.exitCode()).as(run.err()).isEqualTo(ExitCode.OK);
     assertThat(run.out()).contains("s1:3");

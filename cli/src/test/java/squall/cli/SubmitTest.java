@@ -100,7 +100,7 @@ class SubmitTest {
   @Test
   void unknownOutcomeNamesTheKeyThatMakesARepeatSafe() {
     cluster.failNextCalls(Integer.MAX_VALUE);
-    Desk.Run run = desk.run("submit", "--", "true");
+    Desk.Run run = cluster.deskThatRetriesFor("5s").run("submit", "--", "true");
     assertThat(run.exitCode()).isEqualTo(ExitCode.UNAVAILABLE);
     assertThat(run.err()).contains("--key " + sent().getKey());
     assertThat(cluster.received(SubmitRequest.class)).hasSizeGreaterThan(1).containsOnly(sent());
