@@ -21,7 +21,10 @@ What was easy to miss:
 - A rerun is an action on its original, since its pass clears the original's failure.
 - A hold of a whole queue is a setting, and not an action on jobs. With the filter the action is no longer "whole", so it leaves that setting alone.
 - Keys are shared by all callers. An own-only `cancel --queue` would have answered an admin's later one with the same key, and cancelled
-  nothing more. The owner is now part of the key's scope.
+  nothing more. The first fix covered only that, and a review found the same for submissions: a teammate who used a key first owned the
+  sweep. Now all keys and staged rows of an own-only token or a login are its owner's. A key's first four bytes stay, since clients route by them.
+- A server that has heard no other doubts its time without bound, and so honoured every expired token. It now answers 503 to a token that
+  has expired by its own clock.
 - A worker on a token that expires would lose its leases. Such a token takes none.
 
 **Expiry removes nothing.** It is a comparison with the cluster's time, less that time's doubt, and only for tokens that have one. To

@@ -147,7 +147,7 @@ public final class JobsService extends JobsGrpc.JobsImplBase {
 
   @Override
   public void stageRows(StageRowsRequest request, StreamObserver<StageRowsReply> caller) {
-    answer(caller, () -> submissions.stageRows(request));
+    answer(caller, () -> submissions.stageRows(request, Caller.TOKEN.get()));
   }
 
   @Override

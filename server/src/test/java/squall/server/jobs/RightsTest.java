@@ -13,7 +13,9 @@ import static squall.server.jobs.Desk.job;
 import static squall.server.jobs.Desk.queue;
 import static squall.server.jobs.Desk.request;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -25,9 +27,13 @@ import squall.api.JobChanges;
 import squall.api.PreviewRequest;
 import squall.api.Right;
 import squall.api.Role;
+import squall.api.RowSet;
 import squall.api.Selector;
 import squall.api.SetFleetRequest;
 import squall.api.SetQueueRequest;
+import squall.api.StageRowsRequest;
+import squall.api.SubmitRequest;
+import squall.api.SubmitSweepRequest;
 import squall.api.Token;
 import squall.api.Verb;
 
@@ -138,6 +144,32 @@ class RightsTest {
     as(lead);
     assertThat(desk.act(cancel)).isEqualTo(1_104);
     assertThat(desk.lease(1)).isEmpty();
+  }
+
+  @Test
+  void aTeammateWhoUsesAKeyFirstNeitherOwnsNorFillsItsSweep() {
+    RowSet rows = RowSet.newBuilder().addColumns("test").setCount(1).setDigest("d").build();
+    var sweep = SubmitSweepRequest.newBuilder().setKey("release").setJob(job("x")).setRows(rows);
+    Set<String> ids = new HashSet<>();
+
+    for (Token.Builder token :
+        List.of(ownOnly("ben"), ownOnly("ana"), ownOnly("lead").setOwnOnly(false))) {
+      as(token);
+      var stage = StageRowsRequest.newBuilder().setKey("release").setRowSet(rows);
+      stage.addRowsBuilder().addValues(token.getName());
+      desk.call(JobsService::stageRows, stage.build());
+      String id = desk.submit(sweep);
+      var single = SubmitRequest.newBuilder().setKey("one").addJobs(job("x"));
+
+      assertThat(desk.submit(sweep)).isEqualTo(id);
+      assertThat(desk.get(id + ":1").getParamsMap()).containsEntry("test", token.getName());
+      assertThat(desk.submit(single)).isEqualTo(desk.submit(single));
+      ids.addAll(List.of(id, desk.submit(single).getFirst()));
+    }
+
+    assertThat(ids).hasSize(6);
+    as(ownOnly("ci").setOwnOnly(false));
+    assertThat(ids).contains(desk.submit(sweep));
   }
 
   @Test

@@ -14,6 +14,7 @@ import squall.api.Token;
 import squall.platform.Loop;
 import squall.replication.Answer;
 import squall.replication.Cluster;
+import squall.replication.TimeStanding;
 import squall.server.call.Calls;
 import squall.server.call.Refusal;
 import squall.server.call.Refusal.Kind;
@@ -94,11 +95,20 @@ public final class Tokens implements TokenCheck {
     return current().table().find(pass.hash()) == null || hasExpired(pass.token());
   }
 
-  /**
-   * By the cluster's time, and only when that leaves no doubt. An expiry itself removes nothing.
-   */
+  /** An expiry itself removes nothing. */
   private boolean hasExpired(Token token) {
-    return token.getExpiresMs() != 0 && TokenTable.hasExpired(token, surelyPastMs());
+    return token.getExpiresMs() != 0 && TokenTable.hasExpired(token, expiredByMs());
+  }
+
+  /**
+   * The earliest of the servers' clocks while they disagree, and its own while it has heard none.
+   */
+  private long expiredByMs() {
+    return hasOnlyOwnClock() ? loop.wallMs() : surelyPastMs();
+  }
+
+  private boolean hasOnlyOwnClock() {
+    return cluster.timeStanding() == TimeStanding.UNCHECKED;
   }
 
   /** A time that has come, if any server's clock is right. */
@@ -135,7 +145,7 @@ public final class Tokens implements TokenCheck {
   @Override
   public Object edition() {
     Parsed now = current();
-    return new Edition(now.stored(), now.table().countExpired(surelyPastMs()));
+    return new Edition(now.stored(), now.table().countExpired(expiredByMs()));
   }
 
   /** The table with every change that was answered before this call. Call it on the loop. */
@@ -283,7 +293,13 @@ public final class Tokens implements TokenCheck {
                 .formatted(time(expiresMs)));
   }
 
-  private static Refusal expired(Token token) {
+  /** One wrong clock must send a caller to another server, and not end its wait. */
+  private Refusal expired(Token token) {
+    if (hasOnlyOwnClock()) {
+      return Kind.UNAVAILABLE.because(
+          "The token has expired by this server's clock, which no other server has confirmed yet."
+              + " This call was not saved. Use another server.");
+    }
     return Kind.UNAUTHENTICATED.because(
         "The token '%s' expired at %s. Its jobs go on. %s"
             .formatted(

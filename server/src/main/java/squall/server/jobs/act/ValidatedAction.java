@@ -137,8 +137,7 @@ record ValidatedAction(
     Order stamp =
         Order.newBuilder()
             .setKey(
-                IdempotencyKeys.hash(
-                    "act" + owner + " " + target.id() + " " + queue, request.getKey()))
+                IdempotencyKeys.hash("act " + target.id() + " " + queue, request.getKey(), token))
             .setDigest(new Digest().add(request).finish())
             .setBy(token.getName())
             .build();

@@ -6,6 +6,7 @@ import static squall.server.call.Refusal.Kind.CONFLICT;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
+import squall.api.Token;
 import squall.platform.Loop;
 import squall.server.call.Refusal;
 
@@ -23,6 +24,21 @@ public final class IdempotencyKeys {
     }
     byte[] hash = Hashing.sha256().hashString(scope + '\0' + key, UTF_8).asBytes();
     return ByteString.copyFrom(hash, 0, BYTES);
+  }
+
+  /**
+   * The same, but a token that has keys of its own meets nobody else's. The first bytes stay, since
+   * clients work a key's partition out from them.
+   */
+  public static ByteString hash(String scope, String key, Token caller) {
+    ByteString shared = hash(scope, key);
+    String owner = Rights.ownerOfKeys(caller);
+    if (owner.isEmpty() || shared.isEmpty()) {
+      return shared;
+    }
+    ByteString own = hash(scope + '\0' + owner, key);
+    return ByteString.copyFrom(
+        shared.substring(0, Integer.BYTES).concat(own.substring(Integer.BYTES)).toByteArray());
   }
 
   /** What a partition keeps of a request's {@code call_id}. 0 for none. */

@@ -89,6 +89,14 @@ public final class Rights {
     return isHeld ? Owners.of(token.getName()) : "";
   }
 
+  /**
+   * Empty if it shares its idempotency keys with all such tokens. Otherwise a teammate who used a
+   * key first would own the sweep, or get the answer to an action, that the key stands for.
+   */
+  public static String ownerOfKeys(Token token) {
+    return token.getOwnOnly() || token.getGrantsCount() > 0 ? Owners.of(token.getName()) : "";
+  }
+
   /** For what affects everybody's jobs, such as to "change a pool". */
   public static void checkSteering(Token token, String what) {
     if (!any(

@@ -74,7 +74,7 @@ record Reruns(Finder finder, Intake intake) {
     // The digest is of the request, not the selection: more jobs may have failed by a repeat.
     Order order =
         Order.newBuilder()
-            .setKey(IdempotencyKeys.hash("rerun " + target.id(), request.getKey()))
+            .setKey(IdempotencyKeys.hash("rerun " + target.id(), request.getKey(), token))
             .setCall(IdempotencyKeys.call(request.getCallId()))
             .setDigest(
                 new Digest()

@@ -27,6 +27,7 @@ import squall.api.RowSetting;
 import squall.api.SettingColumns;
 import squall.api.StageRowsReply;
 import squall.api.StageRowsRequest;
+import squall.api.Token;
 import squall.api.scripts.InlineCode;
 import squall.core.model.Codecs;
 import squall.core.model.JobId;
@@ -80,12 +81,13 @@ final class Staging {
   }
 
   /** Checks and packs the rows, on any thread, and returns what the loop is to do. */
-  Supplier<CompletableFuture<StageRowsReply>> stage(StageRowsRequest request) {
+  Supplier<CompletableFuture<StageRowsReply>> stage(StageRowsRequest request, Token token) {
     Table table =
-        Table.of(request.getKey(), request.getRowSet(), request.getOptions(), partitions.count());
+        Table.of(
+            request.getKey(), token, request.getRowSet(), request.getOptions(), partitions.count());
     checkPlace(request);
     Map<Integer, StagePages.Builder> shares = deal(table, request);
-    Order keyed = Order.newBuilder().setKey(SubmitCalls.hashKey(request.getKey())).build();
+    Order keyed = Order.newBuilder().setKey(SubmitCalls.hashKey(request.getKey(), token)).build();
     return () ->
         completedFuture(shares)
             .thenCompose(this::store)

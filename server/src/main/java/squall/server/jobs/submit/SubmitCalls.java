@@ -59,7 +59,7 @@ public final class SubmitCalls {
     LateRefusal late = new LateRefusal();
     Order order =
         PlainJobs.order(request, token, shared, late)
-            .setKey(hashKey(request.getKey()))
+            .setKey(hashKey(request.getKey(), token))
             .setCall(IdempotencyKeys.call(request.getCallId()))
             .setBy(token.getName())
             .build();
@@ -82,8 +82,9 @@ public final class SubmitCalls {
     return new DirectSubmissions(loop, partitions, admission, intake, front);
   }
 
-  public Supplier<CompletableFuture<StageRowsReply>> stageRows(StageRowsRequest request) {
-    return staging.stage(request);
+  public Supplier<CompletableFuture<StageRowsReply>> stageRows(
+      StageRowsRequest request, Token token) {
+    return staging.stage(request, token);
   }
 
   public Supplier<CompletableFuture<SubmitSweepReply>> submitSweep(
@@ -93,7 +94,7 @@ public final class SubmitCalls {
     BatchHeader.Builder header = SweepHeaders.of(request, files.digest(), token, late);
     Order order =
         Order.newBuilder()
-            .setKey(hashKey(request.getKey()))
+            .setKey(hashKey(request.getKey(), token))
             .setCall(IdempotencyKeys.call(request.getCallId()))
             .setDigest(
                 new Digest()
@@ -126,15 +127,19 @@ public final class SubmitCalls {
   }
 
   /** Jobs and sweeps share their keys, so that one key never stands for both. */
-  static ByteString hashKey(String key) {
-    return IdempotencyKeys.hash("submit", key);
+  static ByteString hashKey(String key, Token token) {
+    return IdempotencyKeys.hash("submit", key, token);
   }
 
   private Supplier<CompletableFuture<Submit>> withRows(
       SubmitSweepRequest request, BatchHeader.Builder header, SubmittedFiles files, Token token) {
     Table table =
         Table.of(
-            request.getKey(), request.getRows(), request.getOptions(), finder.partitionCount());
+            request.getKey(),
+            token,
+            request.getRows(),
+            request.getOptions(),
+            finder.partitionCount());
     header.getSweepBuilder().setRowsId(table.id());
     return () ->
         staging

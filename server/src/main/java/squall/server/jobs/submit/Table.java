@@ -12,10 +12,12 @@ import squall.api.RowSet;
 import squall.api.RowSetting;
 import squall.api.SettingColumns;
 import squall.api.SweepOptions;
+import squall.api.Token;
 import squall.core.model.JobId;
 import squall.server.jobs.input.Checks;
 import squall.server.jobs.input.Digest;
 import squall.server.jobs.input.IdempotencyKeys;
+import squall.server.jobs.input.Rights;
 
 /**
  * Where the rows of a sweep are kept. Staging and submitting each work that out from the same three
@@ -36,7 +38,7 @@ record Table(
 
   private static final int MAX_COLUMNS = 1_000;
 
-  static Table of(String key, RowSet rows, SweepOptions options, int partitions) {
+  static Table of(String key, Token token, RowSet rows, SweepOptions options, int partitions) {
     if (key.isEmpty()) {
       throw INVALID.because(
           "A sweep of rows needs a `key`, the same in StageRows and SubmitSweep.");
@@ -49,6 +51,9 @@ record Table(
     boolean spread = isSpread(rows.getCount(), options);
     Estimates estimates = Estimates.of(options, rows.getColumnsList());
     Digest id = new Digest().add(key).add(rows).add(spread ? 1 : 0);
+    if (!Rights.ownerOfKeys(token).isEmpty()) {
+      id.add(Rights.ownerOfKeys(token));
+    }
     if (estimates.areGiven()) {
       id.add(estimates.column() + 1);
     }
@@ -59,7 +64,7 @@ record Table(
     }
     return new Table(
         id.finish(),
-        IdempotencyKeys.home(SubmitCalls.hashKey(key), partitions),
+        IdempotencyKeys.home(SubmitCalls.hashKey(key, token), partitions),
         spread,
         rows,
         estimates,

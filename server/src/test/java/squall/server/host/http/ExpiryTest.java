@@ -16,6 +16,7 @@ import squall.api.JobsGrpc;
 import squall.api.Role;
 import squall.api.SubmitRequest;
 import squall.api.Token;
+import squall.replication.TimeStanding;
 import squall.server.host.security.TokenTable;
 
 /** An expired token changes nothing, and no expiry loses anything. */
@@ -71,6 +72,16 @@ class ExpiryTest {
     server.cluster.timeDoubtMs = 2 * DAY_MS;
 
     assertThat(server.post(secret, "/v1/jobs", "{}").statusCode()).isEqualTo(200);
+  }
+
+  @Test
+  void aServerThatHasHeardNoOtherServesNoExpiredTokenAndGivesNoVerdictOnIt() {
+    addTokenWhoseExpiryIsInDoubt(Role.ROLE_USER);
+    server.cluster.timeStanding = TimeStanding.UNCHECKED;
+    server.cluster.timeDoubtMs = Long.MAX_VALUE / 4;
+
+    assertThat(server.post(secret, "/v1/jobs", "{}").body()).contains("UNAVAILABLE", "expired");
+    assertThat(server.get(secret, "/metrics").statusCode()).isEqualTo(503);
   }
 
   @Test

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import squall.replication.Answer;
 import squall.replication.Cluster;
 import squall.replication.Receipt;
+import squall.replication.TimeStanding;
 
 /** A cluster that has only settings, of which this server's copy lags until it is refreshed. */
 final class SettingsOnlyCluster implements Cluster {
@@ -24,6 +25,7 @@ final class SettingsOnlyCluster implements Cluster {
   volatile boolean hearsOthers = true;
   volatile boolean hasReplacedVoters;
   volatile long timeDoubtMs;
+  volatile TimeStanding timeStanding = TimeStanding.AGREED;
   private volatile Map<String, ByteString> heard;
 
   SettingsOnlyCluster(Map<String, ByteString> settings) {
@@ -62,6 +64,11 @@ final class SettingsOnlyCluster implements Cluster {
   @Override
   public Optional<Receipt> receipt(long key) {
     return Optional.empty();
+  }
+
+  @Override
+  public TimeStanding timeStanding() {
+    return timeStanding;
   }
 
   @Override
