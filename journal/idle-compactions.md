@@ -71,7 +71,7 @@ One run each, a few at a time on a busy host. Look-ups are of random records, in
 | After 8, into 32 MiB, with values from 384 bytes in blob files | 86 | 18 | 28 | 3.7 |
 | The same, from 256 bytes | 48 | 26 | 31 | 5.1 |
 
-We took the sixth: 36% less compacting, for 8% more on a look-up. Its first step needs about twice the free disk, up to 0.4 GB. The last row compacts least, but a third of its gain goes to flushes, which are not idle work,
+We took the sixth: 36% less compacting, for 8% more on a look-up. Its first step needs about twice the free disk, up to 0.4 GB. The last row compacts least, but half of its further gain goes to flushes, which are not idle work,
 and records no longer compress with their neighbours.
 
-Waiting for more flushes gains little by itself. A batch that is larger than the level below it only passes through, and is written once more.
+Waiting for more flushes gains little by itself. We suppose that a batch which is larger than the level below it only passes through, and is written once more.
