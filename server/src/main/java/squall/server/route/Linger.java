@@ -36,12 +36,17 @@ public final class Linger {
   /** As many busy slots send about as much as the fewest workers that are many. */
   private static final int MANY_BUSY_SLOTS = 800;
 
-  // A crowded server's callers get the slowest beat once entries take this long, and until that.
-  private static final int SLOW_ENTRY_MS = 10;
-  private static final int QUICK_ENTRY_MS = 7;
+  // A crowded server's callers get a beat about as long as an entry takes, within these bounds. The
+  // longest saves a tenth of the CPU, which slow entries show to be short.
+  private static final int CALM_CALLS_MS = SLOWEST_MS / 2;
+  private static final int STRAINED_CALLS_MS = 2 * SLOWEST_MS;
 
-  /** One pause of the collector must not change the beat. */
+  /** A slower beat makes longer entries, so it lasts until they take this part of it. */
+  private static final double QUICK_ENTRY_PART = 0.7;
+
+  // One pause of the collector must not change the beat.
   private static final int ENTRY_TIMES_AVERAGED = 8;
+  private static final int LONGEST_COUNTED_MS = 30;
 
   /** Changes of lanes and queues that a front hears in a second, for about a fifth of a core. */
   static final int MOST_HINTS = 100_000;
@@ -62,7 +67,10 @@ public final class Linger {
   private volatile int crowdMs = 1;
 
   private volatile int fleetMs = 1;
-  private volatile boolean entriesAreSlow;
+
+  /** The callers' period that the time of entries calls for. */
+  private volatile int loadMs = CALM_CALLS_MS;
+
   private volatile long wallAheadMs;
   private volatile boolean jobsAreShort;
 
@@ -95,8 +103,12 @@ public final class Linger {
 
   /** Called a few times a second, with the time that entries now take. */
   void noteEntryMs(long entryMs) {
-    usualEntryMs += (Math.min(entryMs, 2 * SLOW_ENTRY_MS) - usualEntryMs) / ENTRY_TIMES_AVERAGED;
-    entriesAreSlow = usualEntryMs >= (entriesAreSlow ? QUICK_ENTRY_MS : SLOW_ENTRY_MS);
+    usualEntryMs += (Math.min(entryMs, LONGEST_COUNTED_MS) - usualEntryMs) / ENTRY_TIMES_AVERAGED;
+    if (loadMs < STRAINED_CALLS_MS && usualEntryMs >= 2 * loadMs) {
+      loadMs *= 2;
+    } else if (loadMs > CALM_CALLS_MS && usualEntryMs < QUICK_ENTRY_PART * loadMs) {
+      loadMs /= 2;
+    }
   }
 
   /**
@@ -176,11 +188,12 @@ public final class Linger {
    * entries show that loops are busy: they then gather by themselves, and each wait costs far more.
    */
   boolean callsComeInWaves() {
-    return callsMs() >= SLOWEST_MS / 2 && !entriesAreSlow;
+    return crowdMs >= CALM_CALLS_MS && loadMs == CALM_CALLS_MS;
   }
 
+  /** Grants and results leave on this beat too, so short jobs must not get the longest. */
   private int callsMs() {
-    return Math.min(crowdMs, entriesAreSlow ? SLOWEST_MS : SLOWEST_MS / 2);
+    return crowdMs < SLOWEST_MS || jobsAreShort ? Math.min(crowdMs, loadMs) : loadMs;
   }
 
   /** When to hand workers' messages to the front. Grants that follow from them await a beat too. */

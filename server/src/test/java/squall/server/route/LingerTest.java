@@ -34,9 +34,18 @@ class LingerTest {
     assertThat(beat.callsComeInWaves()).isTrue();
     assertThat(callersBeatMs()).isEqualTo(5);
 
-    noteEntries(30, 10);
+    noteEntries(15, 20);
     assertThat(callersBeatMs()).isEqualTo(10);
     assertThat(beat.callsComeInWaves()).isFalse();
+
+    noteEntries(300, 1);
+    assertThat(callersBeatMs()).isEqualTo(10);
+    noteEntries(30, 10);
+    assertThat(callersBeatMs()).isEqualTo(20);
+    noteEntries(15, 20);
+    assertThat(callersBeatMs()).isEqualTo(20);
+    noteEntries(12, 20);
+    assertThat(callersBeatMs()).isEqualTo(10);
 
     noteEntries(3, 20);
     assertThat(callersBeatMs()).isEqualTo(5);
@@ -63,6 +72,26 @@ class LingerTest {
 
   private double answersInASecond() {
     return LongStream.range(0, 60_000).filter(ms -> beat.hintsAreDue(ms - 1, ms)).count() / 60.0;
+  }
+
+  @Test
+  void shortJobsNeverWaitForTheLongestBeat() {
+    beat.noteFilled(10_000);
+    world.runFor(1_000);
+    beat.review(MANY_WORKERS, 10_000, 10_000);
+
+    noteEntries(100, 50);
+
+    assertThat(callersBeatMs()).isEqualTo(10);
+  }
+
+  @Test
+  void slowEntriesDoNotSlowTheCallersOfAServerWithFewWorkers() {
+    beat.review(MANY_WORKERS / 4, 1_000, 1_000);
+
+    noteEntries(100, 50);
+
+    assertThat(callersBeatMs()).isEqualTo(2);
   }
 
   private void noteEntries(int tookMs, int times) {
