@@ -53,3 +53,8 @@ Any new timer shifts the simulation's random numbers, and two tests then failed.
 - **A snapshot was begun and dropped** if a pulse still showed its receiver polling. A replica now reports at once that it takes part, and no snapshot begins before that is heard.
 
 Later runs on idle machines are in [performance](../docs/performance.md#against-050), for x1, and in [where the time goes](where-the-time-goes.md#each-change-by-itself), for x1.5. At x1 the longest call was under 0.5 s in three short runs of three. At x1.5 it was 0.44 to 0.59 s on a quick host, and 0.6 to 3 s on slower ones.
+
+## A candidate that does not win
+
+MicroRaft asks for pre-votes only once. A candidate that then got no majority went on to the next term, and the next. If it was cut off, or refused by voters who had
+just voted, it deposed the leader that the others had elected meanwhile. It now becomes a follower in the same term, and asks for pre-votes again. That costs a split vote one more round trip.

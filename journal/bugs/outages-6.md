@@ -26,4 +26,8 @@ We then timed three restarts from the servers' logs (seed 2713, with TLS; the se
 No entry is applied before a server listens, and the slowest restart had the least log. So a tighter bound on the replay would not keep the promise here, and we did not try one.
 Over half of the time goes to starting a JVM, which takes [about 2.5 s of CPU](../cold-start.md), on a fraction of a core. No fixed limit holds on every share of a core; a cheaper start would only move the point at which it breaks.
 
+A later run, with three servers and the load on four cores of a crowded host, took 11.9 s. We then profiled a start with TLS and no data, twice, on that host. Until it listened it took 5.3 and 5.7 s of CPU:
+2.5 and 3.2 in the compilers, about half in each, and 2.0 in the main thread. Nothing there is large. The most is 0.24 s for Bouncy Castle's provider, which Netty loads to read a key.
+Putting the optimising compiler in the idle class until the server has caught up would save about a quarter. It was not built: a starved compiler thread can hold up a safepoint, and so the whole server.
+
 Cost: more saves and small flushes under load. Capacity was not measured again.
