@@ -24,16 +24,9 @@ final class LanePicker {
 
   private static final int LEFT_TO_OWN_SERVER_MS = 1_000;
 
-  private static final int TURN_MS = 150;
-
   private final Cluster cluster;
   private final Loop loop;
   private final List<LaneView> elsewhere = new ArrayList<>();
-
-  /** The partition led here that serves all long lines just now. */
-  private int turn = -1;
-
-  private long turnEndsMs;
 
   LanePicker(Cluster cluster, Loop loop) {
     this.cluster = cluster;
@@ -44,7 +37,6 @@ final class LanePicker {
   LaneView pick(Line line, boolean byAge) {
     boolean strict = byAge || line.available() <= SHORT_LINE;
     LaneView own = null;
-    LaneView inTurn = null;
     LaneView requeued = null;
     int longest = longest(line, null);
     elsewhere.clear();
@@ -57,7 +49,6 @@ final class LanePicker {
         requeued = requeued == null || comesFirst(lane, requeued) ? lane : requeued;
       } else if (near) {
         own = older(own, lane);
-        inTurn = lane.partition() == turn && loop.nowMs() < turnEndsMs ? lane : inTurn;
       } else {
         elsewhere.add(lane);
       }
@@ -65,24 +56,11 @@ final class LanePicker {
     if (requeued != null) {
       return requeued;
     }
-    if (own != null && !strict) {
-      own = takeTurns(own, inTurn);
-    }
     if (own != null && elsewhere.isEmpty()) {
       return own;
     }
     LaneView stolen = older(anyElsewhere(), anyElsewhere());
     return own == null || isMuchOlder(stolen, own) ? stolen : own;
-  }
-
-  /** The grants of one beat then share an entry. */
-  private LaneView takeTurns(LaneView oldest, @Nullable LaneView inTurn) {
-    if (inTurn != null && !isMuchOlder(oldest, inTurn)) {
-      return inTurn;
-    }
-    turn = oldest.partition();
-    turnEndsMs = loop.nowMs() + TURN_MS;
-    return oldest;
   }
 
   private boolean isLeftOver(LaneView lane) {

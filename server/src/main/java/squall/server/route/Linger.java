@@ -24,9 +24,6 @@ public final class Linger {
 
   private static final int BEATS_FOR_GRANTS = 5;
 
-  /** On the slowest beat, a server with time to spare fills slots sooner than that. */
-  private static final int BRISK_GRANTS_MS = 2 * SLOWEST_MS;
-
   /** Reports wait longer where there are more links, so a server's entries a second stay level. */
   private static final int PARTITIONS_FOR_A_GRANTS_WAIT = 20;
 
@@ -157,8 +154,7 @@ public final class Linger {
 
   /** The longest that a report waits for an entry on a busy link. */
   public int reportsMs() {
-    int ms = fleetMs * beatsForReports;
-    return grantsAreBrisk() ? Math.ceilDiv(ms, BRISK_GRANTS_MS) * BRISK_GRANTS_MS : ms;
+    return fleetMs * beatsForReports;
   }
 
   /** How long a front may go without news of new work, if its entries are likely to bring some. */
@@ -222,12 +218,7 @@ public final class Linger {
   }
 
   private int grantsMs(int periodMs) {
-    int ms = jobsAreShort ? periodMs : periodMs * BEATS_FOR_GRANTS;
-    return grantsAreBrisk() ? Math.min(ms, BRISK_GRANTS_MS) : ms;
-  }
-
-  private boolean grantsAreBrisk() {
-    return fleetMs == SLOWEST_MS && crowdMs < SLOWEST_MS;
+    return jobsAreShort ? periodMs : periodMs * BEATS_FOR_GRANTS;
   }
 
   /**

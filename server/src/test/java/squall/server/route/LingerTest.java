@@ -16,7 +16,7 @@ class LingerTest {
   private final Linger beat = new Linger(world.newLoop("front"), 12, MANY_WORKERS);
 
   @ParameterizedTest
-  @CsvSource({"0, 0, 5", "100, 1, 5", "1000, 70, 60", "1000, 300, 10", "1000, 2000, 5"})
+  @CsvSource({"0, 0, 5", "100, 1, 5", "1000, 70, 50", "1000, 300, 10", "1000, 2000, 5"})
   void reportsWaitOnlyWhereManySlotsRunLongJobs(int busySlots, int grantsInSecond, int waitMs) {
     beat.noteFilled(grantsInSecond);
     world.runFor(1_000);
