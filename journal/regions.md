@@ -30,6 +30,22 @@ The home is a setting of the directory, so it can change while the cluster runs.
 - **Without the home, leaders gather in one region.** If they were spread over both, a call to the wrong one would take 80 ms twice.
 - **Servers far from the leaders ask to be avoided,** as slow ones do, but pass `/healthz`. Both clients already obey that. One that can reach no other dials the others once a second while it makes calls.
 
+## What it gave
+
+`bench/healing` with TLS on an idle host: five servers, 600 machines, 300 submissions a second, and all callers at home. One run for each loss. Figures are the p99 of the worst second, in ms.
+
+| | Aim | Java | Python, over the whole span |
+|---|---|---|---|
+| Before the loss | 70 | 45 and 47 | 43 and 45 |
+| The nearest region lost | 130 | 85 | 74 |
+| The home lost, from 8 s on | 200 | 127 | 125, from 5 s on |
+| The home lost, in the first 8 s | 2,000 | **1,603** | 1,481 at most |
+| As it returned | | 281 | |
+
+No promise broke, and no lease was lost. The parts were not timed apart. On five crowded cores the same run had a p99 of 0.13 to 0.7 s, with a cold start that lasted 45 s.
+
+We did not trace why the first 8 s are so slow, though leaders come within 2 s. We infer that each of the 200 submitters finds out by itself that two servers are silent.
+
 ## What was left
 
 - A leader has one check for reads under way at a time, so a read takes up to two round trips.
