@@ -144,8 +144,11 @@ final class ProvisionalFailure {
 
   /** Then it is worth a second run even before its machine is in doubt. */
   boolean isCheapToRepeat() {
-    boolean isQuick = ranMs < QUICK_MS && ending.outcome() != Outcome.OUTCOME_TIMEOUT;
-    return !getsNoSecondRun() && (isQuick || lease.isSecondRun);
+    return !getsNoSecondRun() && (isQuick() || lease.isSecondRun);
+  }
+
+  boolean isQuick() {
+    return ranMs < QUICK_MS && ending.outcome() != Outcome.OUTCOME_TIMEOUT;
   }
 
   boolean isLike(HeldLease other) {

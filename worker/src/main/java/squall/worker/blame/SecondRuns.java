@@ -56,9 +56,12 @@ final class SecondRuns {
   static long patienceMs(ProvisionalFailure failure, Machine machine, long nowMs) {
     Finding found = failure.finding;
     boolean quorum = found.getFailedOn() >= QUORUM;
+    // At a sweep's end no pass can follow, and each more run of a hung test takes its whole timeout.
+    boolean isTrusted =
+        machine.sound() || (machine.hasPassed() && !machine.refuted() && !failure.isQuick());
     if (failure.getsNoSecondRun()
         || found.getFailedOn() >= MOST_MACHINES
-        || (quorum && machine.sound())) {
+        || (quorum && isTrusted)) {
       return 0;
     }
     if (machine.broken() && found.getOthers() == 0 && found.getFailedOn() == 1) {
