@@ -144,11 +144,8 @@ final class ProvisionalFailure {
 
   /** Then it is worth a second run even before its machine is in doubt. */
   boolean isCheapToRepeat() {
-    return !getsNoSecondRun() && (isQuick() || lease.isSecondRun);
-  }
-
-  boolean isQuick() {
-    return ranMs < QUICK_MS && ending.outcome() != Outcome.OUTCOME_TIMEOUT;
+    boolean isQuick = ranMs < QUICK_MS && ending.outcome() != Outcome.OUTCOME_TIMEOUT;
+    return !getsNoSecondRun() && (isQuick || lease.isSecondRun);
   }
 
   boolean isLike(HeldLease other) {

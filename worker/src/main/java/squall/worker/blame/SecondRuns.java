@@ -56,12 +56,9 @@ final class SecondRuns {
   static long patienceMs(ProvisionalFailure failure, Machine machine, long nowMs) {
     Finding found = failure.finding;
     boolean quorum = found.getFailedOn() >= QUORUM;
-    // At a sweep's end no pass can follow, and each more run of a hung test takes its whole timeout.
-    boolean isTrusted =
-        machine.sound() || (machine.hasPassed() && !machine.refuted() && !failure.isQuick());
     if (failure.getsNoSecondRun()
         || found.getFailedOn() >= MOST_MACHINES
-        || (quorum && isTrusted)) {
+        || (quorum && machine.sound())) {
       return 0;
     }
     if (machine.broken() && found.getOthers() == 0 && found.getFailedOn() == 1) {
