@@ -50,7 +50,14 @@ A new label recounts what each running job holds. At first it merged that job's 
 ## What is left
 
 - A lane from which jobs have been taken seems as old as they were until its next grant, as after a cancel. So one younger job may overtake an updated one.
-- A rerun inherits only the updates that were for the whole sweep, and so does the forecast.
+- The forecast caps a job's run time by the whole sweep's timeout and retries. After a longer timeout for some jobs it is too early, until one of them has run past the old limit.
+
+## Reruns
+
+A rerun first had only the updates that were for the whole sweep. So a job that its user had moved to another board with `--require` ran on the old one again, and a pass there cleared its failure.
+
+A rerun has the same layout as its original, so each partition now copies the updates from its own part as it makes the rerun's (`UpdateOrders.inherit`). To gather them at the front would have put a bitmap for each
+into the header. An update also keeps the ended jobs that it selected, since a user who corrects a suite's settings after its first failures means those too. The request's own settings are applied last.
 
 ## Cancelling with the command
 

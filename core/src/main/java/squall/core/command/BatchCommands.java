@@ -299,6 +299,9 @@ final class BatchCommands {
       state.objects.standsFor(batch, original);
     }
     state.transitions.admit(batch, jobs);
+    if (original != null) {
+      new UpdateOrders(state).inherit(batch, original);
+    }
     return batch;
   }
 

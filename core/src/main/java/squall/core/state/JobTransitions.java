@@ -569,7 +569,8 @@ public final class JobTransitions {
   }
 
   /** Gives new settings to jobs that have not ended. Running attempts keep their room. */
-  public void update(Batch batch, RoaringBitmap jobs, JobChanges changes, boolean whole) {
+  public void update(
+      Batch batch, RoaringBitmap jobs, RoaringBitmap ended, JobChanges changes, boolean whole) {
     List<Started> started = batch.startedAmong(jobs);
     for (Started job : started) {
       if (changes.hasRetries() && (job.isRunning() || job.review() != null)) {
@@ -587,7 +588,7 @@ public final class JobTransitions {
             ? List.of()
             : started.stream().filter(Started::isRunning).toList();
     countThings(relabelled, -1);
-    batch.addUpdate(changes, jobs, whole, now.clockMs());
+    batch.addUpdate(changes, jobs, ended, whole, now.clockMs());
     countThings(relabelled, 1);
     batches.changed(batch);
     if (!Changes.needs(changes).equals(Changes.NONE)) {

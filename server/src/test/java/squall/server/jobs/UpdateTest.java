@@ -7,9 +7,11 @@ import static squall.api.JobState.JOB_STATE_QUEUED;
 import static squall.server.ToyFleet.job;
 import static squall.server.ToyMachine.hello;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -212,6 +214,23 @@ final class UpdateTest {
         .containsExactly(older.get(0), older.get(1), younger.get(0));
   }
 
+  /** The lane that a job has left seems as old as that job until its next grant. */
+  @Test
+  @Tag("known-issue")
+  void noYoungerJobOvertakesAfterAnUpdate() {
+    String moved = fleet.submit(job("q", 1), 1).getFirst();
+    cluster.advance(100);
+    String older = fleet.submit(job("q", 1).setMemoryMib(5), 1).getFirst();
+    cluster.advance(100);
+    fleet.submit(job("q", 1), 1);
+    update(id(moved), changes().putRequire("board", "new"));
+
+    String first = acquire(1).getFirst().getJobId();
+
+    assertThatThrownBy(() -> assertThat(first).as("the first to start").isEqualTo(older))
+        .hasMessageContaining("the first to start");
+  }
+
   @Test
   void moreRetriesReachARunningAttemptAndFewerDoNot() {
     String id = fleet.submit(job("q", 1), 1).getFirst();
@@ -265,6 +284,53 @@ final class UpdateTest {
     assertThat(List.of((int) spec.getTimeoutMs(), spec.getSlots(), spec.getRetries()))
         .containsExactly(50, 3, 1);
     assertThat(spec.getRequireMap()).isEqualTo(Map.of("c", "d"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5_000})
+  void eachJobOfARerunHasTheUpdatesThatNamedItEvenAfterItsEnd(int jobs) {
+    String sweep = fleet.sweep(job("q", 1).setTimeoutMs(5).putRequire("board", "old"), jobs);
+    update(id(sweep).setIndexes("1-2"), changes().putRequire("board", "new").setTimeoutMs(6));
+    cancel(sweep);
+    update(id(sweep + ":3"), changes().setMemoryMib(64).setRetries(2));
+    update(id(sweep), changes().setTimeoutMs(7));
+    update(id(sweep + ":2"), changes().setTimeoutMs(8));
+
+    String rerun = rerun(sweep, RerunRequest.newBuilder().setRetries(1));
+    cancel(rerun);
+    String again = rerun(rerun, RerunRequest.newBuilder());
+
+    for (String each : List.of(rerun, again)) {
+      assertThat(IntStream.rangeClosed(1, 4).mapToObj(i -> fleet.job(each + ":" + i).getSpec()))
+          .map(
+              it ->
+                  "%s %d %d %d"
+                      .formatted(
+                          it.getRequireOrThrow("board"),
+                          it.getTimeoutMs(),
+                          it.getMemoryMib(),
+                          it.getRetries()))
+          .containsExactly("new 7 0 1", "new 8 0 1", "old 7 64 1", "old 7 0 1");
+    }
+    var newBoard = LeaseRequest.newBuilder().setWorker("w").setSlots(9).putLabels("board", "new");
+    List<Integer> granted = new ArrayList<>();
+    for (int pull = 0; pull < 3; pull++) {
+      cluster
+          .call(cluster.front(0).leases()::acquire, newBoard.setWaitMs(1_000).build())
+          .getLeasesList()
+          .forEach(it -> granted.add(it.getIndex()));
+    }
+    assertThat(granted).containsExactlyInAnyOrder(1, 2);
+  }
+
+  private void cancel(String sweep) {
+    var request = ActRequest.newBuilder().setVerb(Verb.VERB_CANCEL).setSelector(id(sweep));
+    cluster.call(cluster.front(0).jobs()::act, request.build());
+  }
+
+  private String rerun(String sweep, RerunRequest.Builder request) {
+    request.setSelector(id(sweep).putWhere("state", "cancelled"));
+    return cluster.call(cluster.front(0).jobs()::rerun, request.build()).getId();
   }
 
   @Test

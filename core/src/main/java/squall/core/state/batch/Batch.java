@@ -460,9 +460,14 @@ public final class Batch {
     return updates != null && updates.changedTimeoutSince(index, clockMs);
   }
 
-  public void addUpdate(JobChanges changes, RoaringBitmap jobs, boolean whole, long clockMs) {
+  public List<Updates.Inherited> updatesForRerunOf(RoaringBitmap jobs) {
+    return updates == null ? List.of() : updates.forRerunOf(jobs);
+  }
+
+  public void addUpdate(
+      JobChanges changes, RoaringBitmap jobs, RoaringBitmap ended, boolean whole, long clockMs) {
     updates = updates == null ? new Updates(List.of()) : updates;
-    updates.add(changes, jobs, whole, clockMs);
+    updates.add(changes, jobs, ended, whole, clockMs);
   }
 
   /** Unix time, or 0 if it has none. */

@@ -1,5 +1,6 @@
 package squall.core.state.batch;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -23,7 +24,12 @@ public final class Updates {
 
   private static final int BYTES_BESIDE_CHANGES = 12;
 
-  private record Update(JobChanges changes, RoaringBitmap jobs, boolean whole, long atMs) {}
+  /** {@code ended} were chosen too late, so only their reruns get the changes. */
+  private record Update(
+      JobChanges changes, RoaringBitmap jobs, RoaringBitmap ended, boolean whole, long atMs) {}
+
+  /** An update of a sweep, with the jobs of its rerun that it is for. */
+  public record Inherited(JobChanges changes, RoaringBitmap jobs) {}
 
   /** Oldest first. None is dropped, so a spread sweep's home has as many as it has announced. */
   private final List<Update> updates = new ArrayList<>(1);
@@ -35,10 +41,18 @@ public final class Updates {
 
   Updates(List<StoredUpdate> stored) {
     for (StoredUpdate one : stored) {
-      RoaringBitmap jobs =
-          one.getJobs().isEmpty() ? new RoaringBitmap() : Codecs.bitmap(one.getJobs());
-      updates.add(new Update(one.getChanges(), jobs, one.getWhole(), one.getAtMs()));
+      updates.add(
+          new Update(
+              one.getChanges(),
+              bitmap(one.getJobs()),
+              bitmap(one.getEnded()),
+              one.getWhole(),
+              one.getAtMs()));
     }
+  }
+
+  private static RoaringBitmap bitmap(ByteString bytes) {
+    return bytes.isEmpty() ? new RoaringBitmap() : Codecs.bitmap(bytes);
   }
 
   List<StoredUpdate> encode() {
@@ -48,6 +62,7 @@ public final class Updates {
                 StoredUpdate.newBuilder()
                     .setChanges(one.changes)
                     .setJobs(Codecs.encode(one.jobs))
+                    .setEnded(Codecs.encode(one.ended))
                     .setWhole(one.whole)
                     .setAtMs(one.atMs)
                     .build())
@@ -55,12 +70,16 @@ public final class Updates {
   }
 
   /** The same change for one job after another makes one update. */
-  void add(JobChanges changes, RoaringBitmap jobs, boolean whole, long clockMs) {
-    Update added = new Update(changes, jobs.clone(), whole, clockMs);
-    if (continuesLast(changes)) {
-      Update last = updates.removeLast();
-      added = new Update(changes, RoaringBitmap.or(last.jobs, jobs), whole || last.whole, clockMs);
-    }
+  void add(
+      JobChanges changes, RoaringBitmap jobs, RoaringBitmap ended, boolean whole, long clockMs) {
+    Update last = continuesLast(changes) ? updates.removeLast() : null;
+    Update added =
+        new Update(
+            changes,
+            last == null ? jobs.clone() : RoaringBitmap.or(last.jobs, jobs),
+            last == null ? ended.clone() : RoaringBitmap.or(last.ended, ended),
+            whole || (last != null && last.whole),
+            clockMs);
     updates.stream()
         .filter(earlier -> Changes.replaces(changes, earlier.changes))
         .forEach(earlier -> earlier.jobs.andNot(jobs));
@@ -83,7 +102,10 @@ public final class Updates {
   }
 
   long footprint() {
-    return bytes() + updates.stream().mapToLong(one -> Footprints.of(one.jobs)).sum();
+    return bytes()
+        + updates.stream()
+            .mapToLong(one -> Footprints.of(one.jobs) + Footprints.of(one.ended))
+            .sum();
   }
 
   JobChanges of(int index) {
@@ -121,6 +143,21 @@ public final class Updates {
       all = one.whole ? Changes.merge(all, one.changes) : all;
     }
     return all;
+  }
+
+  /** Oldest first. It leaves out the whole ones at the start, which the rerun's header has. */
+  List<Inherited> forRerunOf(RoaringBitmap jobs) {
+    return updates.stream()
+        .dropWhile(Update::whole)
+        .map(
+            one ->
+                new Inherited(
+                    one.changes.toBuilder().clearDeadlineMs().build(),
+                    one.whole
+                        ? jobs
+                        : RoaringBitmap.and(jobs, RoaringBitmap.or(one.jobs, one.ended))))
+        .filter(it -> !it.jobs.isEmpty())
+        .toList();
   }
 
   boolean changedTimeoutSince(int index, long clockMs) {

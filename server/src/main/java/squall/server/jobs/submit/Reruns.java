@@ -250,6 +250,7 @@ record Reruns(Finder finder, Intake intake) {
                     it -> Placeholders.refuse("a required label", it, sweep.getColumnsList())));
     Changes.apply(changes, spec);
     Changes.apply(changes, sweep);
+    sweep.setRerunChanges(changes.toBuilder().clearDeadlineMs());
     for (String glob : request.getMaySkipList()) {
       if (!spec.getMaySkipList().contains(glob)) {
         FileSettings.checkMaySkip(spec.addMaySkip(glob));
