@@ -1,15 +1,15 @@
 package squall.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.grpc.Status;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.ActReply;
 import squall.api.ActRequest;
 import squall.api.Attempt;
@@ -128,7 +128,6 @@ final class RequeueTest {
   }
 
   @Test
-  @Tag("known-issue")
   void aSecondRunThatIsSentElsewhereWaitsForAnotherMachineToo() {
     JudgedFleet fleet = new JudgedFleet(1);
     fleet.fails = lease -> lease.getAttempt() == 1;
@@ -142,8 +141,27 @@ final class RequeueTest {
     var _ = requeue(fleet.lab, fleet.jobs().getFirst().getId(), true).value();
     fleet.lab.sim.runFor(15_000);
 
-    assertThatThrownBy(() -> assertThat(second.started().size()).as("starts there").isOne())
-        .hasMessageContaining("starts there");
+    assertThat(second.started()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void soDoesAJobWhoseOtherMachineIsAtAFrozenServer(int seed) {
+    Lab lab = new Lab(seed);
+    SimWorker other = lab.worker(1);
+    lab.submitSweep(1, Script.lasting(50_000));
+    lab.sim.await("a start", () -> other.running() == 1);
+    SimWorker first = lab.worker(1);
+    String id = lab.submitSweep(1, Script.lasting(20_000)).sweep() + ":1";
+    lab.sim.await("a start", () -> first.running() == 1);
+
+    var _ = requeue(lab, id, true).value();
+    lab.servers().get(seed % 3).host().pause();
+    other.cutOff(15_000);
+    lab.sim.runFor(60_000);
+
+    assertThat(first.started()).hasSize(1);
+    assertThat(other.started()).hasSize(2);
   }
 
   @Test

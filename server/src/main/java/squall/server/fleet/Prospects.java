@@ -78,7 +78,11 @@ public final class Prospects implements OtherMachines {
   @Override
   public boolean couldRun(Line line) {
     Prospect prospect = lastKnown(line.key().getShape());
-    return prospect == null || prospect.getMachines() > 0;
+    // Within a lease, the machines of a silent server have found another.
+    return prospect == null
+        || prospect.getMachines() > 0
+        || (prospect.getIncomplete()
+            && parts.loop().nowMs() - line.offeredMs() < parts.config().leaseMs());
   }
 
   @Override
@@ -177,7 +181,7 @@ public final class Prospects implements OtherMachines {
     if (!mayAsk()) {
       return completedFuture(Prospect.getDefaultInstance());
     }
-    answer = survey.ask(shape).thenApply(results -> sum(results.answers().values()));
+    answer = survey.ask(shape).thenApply(Prospects::sum);
     asking.put(shape, answer);
     Calls.whenDone(answer, prospect -> remember(shape, prospect), _ -> asking.remove(shape));
     return answer;
@@ -199,8 +203,11 @@ public final class Prospects implements OtherMachines {
     }
   }
 
-  private static Prospect sum(Collection<Prospect> parts) {
+  private static Prospect sum(Survey.Results<Prospect> results) {
+    Collection<Prospect> parts = results.answers().values();
     return Prospect.newBuilder()
+        .setIncomplete(
+            !results.silent().isEmpty() || parts.stream().anyMatch(Prospect::getIncomplete))
         .setMachines(parts.stream().mapToInt(Prospect::getMachines).sum())
         .setRoom(parts.stream().mapToLong(Prospect::getRoom).sum())
         .setTurnover(parts.stream().mapToLong(Prospect::getTurnover).sum())
@@ -221,6 +228,7 @@ public final class Prospects implements OtherMachines {
     }
     return Prospect.newBuilder()
         .setMachines(machines)
+        .setIncomplete(sessions.countLate() > 0)
         .setRoom(room)
         .setTurnover((long) Math.ceil(freedSlots / shape.getSlots()))
         .build();

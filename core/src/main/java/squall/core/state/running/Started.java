@@ -365,9 +365,9 @@ public final class Started {
     return get(Column.AVOIDS_WORKER) != 0;
   }
 
-  /** A retry has no strikes, and trouble is one. */
+  /** A retry has no strikes, and trouble is one. A review yields only to a user's order. */
   private Avoidance avoidance() {
-    return avoidsWorker() && review() == null
+    return avoidsWorker() && (review() == null || get(Column.AVOIDS_FIRMLY) != 0)
         ? Avoidance.newBuilder()
             .setWorker(worker())
             .setAfterTrouble(losses() > 0)
