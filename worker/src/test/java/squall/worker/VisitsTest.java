@@ -42,10 +42,14 @@ final class VisitsTest {
     int reads;
     boolean isSilent;
     boolean isDeaf;
+    boolean hasExited;
     boolean closed;
 
     @Override
     public CompletableFuture<Piece> read() {
+      if (hasExited) {
+        return completedFuture(Piece.newBuilder().setExitCode(3).build());
+      }
       Piece piece = Piece.newBuilder().setOutput(ByteString.copyFromUtf8("" + reads++)).build();
       return isSilent ? new CompletableFuture<>() : completedFuture(piece);
     }
@@ -133,6 +137,17 @@ final class VisitsTest {
     assertThat(exec("more").getRefusal()).isEqualTo(Refusal.REFUSAL_BUSY);
     leave("0");
     assertThat(exec("more").getRefusal()).isEqualTo(Refusal.REFUSAL_UNSPECIFIED);
+  }
+
+  @Test
+  void oneThatWasReadToItsEndHoldsNoPlaceThoughItsCallerNeverLeaves() {
+    for (int i = 0; i < 2 * Limits.VISITS; i++) {
+      assertThat(exec("" + i).getRefusal()).isEqualTo(Refusal.REFUSAL_UNSPECIFIED);
+      commands.getLast().hasExited = true;
+      read("" + i, 0);
+    }
+
+    assertThat(read("0", 0).getPiece().getExitCode()).as("a repeat").isEqualTo(3);
   }
 
   @Test

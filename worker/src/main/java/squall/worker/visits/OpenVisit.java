@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.protobuf.ByteString;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import squall.api.Answer;
 import squall.api.Piece;
@@ -47,6 +48,11 @@ final class OpenVisit {
           guest.read().thenApplyAsync(it -> it.toBuilder().setNext(wanted + 1).build(), scheduler);
     }
     return piece;
+  }
+
+  /** Its last piece has been asked for, so all that is left is to repeat that. */
+  boolean isOver() {
+    return piece != null && piece.state() == Future.State.SUCCESS && piece.join().hasExitCode();
   }
 
   /** Completes when {@link #write} may take more. */

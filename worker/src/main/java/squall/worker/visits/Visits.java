@@ -52,7 +52,9 @@ public final class Visits {
     }
 
     boolean isOpen() {
-      return visit != null && !visit.isCompletedExceptionally();
+      return visit != null
+          && !visit.isCompletedExceptionally()
+          && !(visit.isDone() && visit.join().isOver());
     }
 
     void end() {
