@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterator
-from itertools import pairwise
+from itertools import pairwise, takewhile
 
 from audit.api import state_of
 from audit.check.history import History, Job, epoch_of, epochs_that_ran
@@ -10,6 +10,8 @@ from audit.check.outages import Span, until_recovery
 from audit.record import Json
 
 _SHOWN = 20
+_MOST_SHOWN = 100
+_SIGNS_OF_BEARING = ("strike", "failedInDoubt", "failedUnheard", "failedCases", "report")
 _LEAST_SKIPPED = 1000
 _SETTLED_S = 10
 
@@ -61,16 +63,24 @@ def _real_starts(history: History) -> dict[str, list[int]]:
 def _may_be_cut(view: Json) -> bool:
     """The last place is for the attempt that ends a job. One cancelled while queued has none."""
     attempts = view.get("attempts", [])
-    return len(attempts) == _SHOWN or (
+    return len(attempts) >= _SHOWN or (
         len(attempts) == _SHOWN - 1
         and state_of(view) == "cancelled"
         and attempts[-1].get("outcome") != "OUTCOME_CANCELLED"
     )
 
 
+def _kept_for_the_verdict(listed: list[Json]) -> int:
+    """How many at the start of a list bear on the verdict, and so may be followed by a gap."""
+    return len(list(takewhile(lambda it: any(map(it.get, _SIGNS_OF_BEARING)), listed[:-1])))
+
+
 def _are_all(view: Json, job: Job, spans: list[Span], starts: list[int]) -> bool:
     """Epochs rise by one. Those of a job that lived through a lapse may skip, but not `attempt`."""
-    shown = [epoch_of(attempt) for attempt in view.get("attempts", [])]
+    listed = view.get("attempts", [])
+    older = _kept_for_the_verdict(listed) if _may_be_cut(view) else 0
+    every = [epoch_of(attempt) for attempt in listed]
+    shown = every[older:]
     grants = {epoch_of(lease): (call, lease) for call, lease in job.grants}
     epochs = shown if _may_be_cut(view) else [0, *shown]
 
@@ -83,7 +93,8 @@ def _are_all(view: Json, job: Job, spans: list[Span], starts: list[int]) -> bool
 
     hidden = {grants[e][1]["attempt"] - place for place, e in enumerate(shown, 1) if e in grants}
     return (
-        len(shown) <= _SHOWN
+        len(every) <= (_MOST_SHOWN if len(shown) <= 2 else _SHOWN)
+        and all(earlier < later for earlier, later in pairwise(every))
         and epochs[-1] == epoch_of(view)
         and all(follows(*pair) for pair in pairwise(epochs))
         and all(epoch in shown for epoch in (*grants, *starts) if epochs[0] < epoch <= epochs[-1])

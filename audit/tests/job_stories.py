@@ -75,6 +75,12 @@ def cancelled_while_queued(grants: int, shown: int) -> Story:
     return story.cancel(job).census(job)
 
 
+def with_an_old_attempt(strike: bool) -> Story:
+    story = cancelled_while_queued(25, 19)
+    story.record.calls[-1].reply["jobs"][0]["attempts"][0] |= {"epoch": 2, "strike": strike}
+    return story
+
+
 def lost_by_the_unharmed(lease_s: int, slow: bool = False) -> Story:
     story = ran("lost", 0, story=begun(lease_s, slow))
     story.record.calls[-1].reply["jobs"][0]["attempts"][0]["worker"] = "steady"
@@ -196,6 +202,7 @@ PLANTED: dict[str, dict[str, Story]] = {
         ),
         "an epoch skips after a clean removal": skipped(story=queued().note("gone", servers=[0])),
         "a real worker's attempt is left out": without_attempt(ran("lost", 0), 0),
+        "a gap follows an attempt that bears on nothing": with_an_old_attempt(strike=False),
         "a cancelled job shows too few attempts": cancelled_while_queued(25, 18),
         "a real worker's success is dropped": ran(0, 0),
         "a real command fails that cannot": ran(3, 0),
@@ -269,6 +276,7 @@ LAWFUL: dict[str, Story] = {
     "a real job passes on its retry": ran(3, "lost", 0, fails_until=1),
     "the next holder records a lost one's failure": left_by_the_lost(),
     "an older provisional failure is recorded last": recorded_late(fails_until=2),
+    "an old strike is listed before the last attempts": with_an_old_attempt(strike=True),
     "a job is cancelled after many attempts": cancelled_while_queued(25, 19),
     "an epoch skips after a reboot": skipped(),
     "a zombie is refused": moved()
