@@ -10,11 +10,18 @@ role autoscaler, name the cluster. See docs/renting.md.
 import argparse
 import logging
 import math
+import signal
 import sys
 import time
 from collections.abc import Sequence
 from contextlib import ExitStack
+from importlib.util import find_spec
 from pathlib import Path
+
+if not find_spec("squall"):
+    client = Path(__file__).resolve().parent.parent / "clients/python"
+    print(f"The autoscaler needs Squall's Python client: pip install {client}", file=sys.stderr)
+    sys.exit(2)
 
 from autoscaler import count_file, groups_file, standby
 from autoscaler.budget import Budget, Limits
@@ -169,6 +176,7 @@ def scale(
         cloud.names()
     with ExitStack() as stack:
         budget = open_budget(options, specs, client, stack)
+        stack.callback(logging.info, "%s in all.", budget)
         api = BudgetedApi(client, hasty, budget)
         scaler = Scaler(clouds, api, settings(options), budget, time)
         try:
@@ -187,8 +195,13 @@ def scale(
         logging.info("The group %s is deleted.", cloud.spec.name)
 
 
+def interrupt(number: int, _: object) -> None:
+    raise KeyboardInterrupt(number)
+
+
 def main() -> int:
     options = parse()
+    signal.signal(signal.SIGTERM, interrupt)
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
     try:
         specs = [] if options.stand_by else read_groups(options)
@@ -203,10 +216,10 @@ def main() -> int:
     except (CloudError, OSError, SquallError, ValueError) as error:
         logging.error("%s", error)
         return 3 if isinstance(error, DeniedError) else 2
-    except KeyboardInterrupt:
-        until = " until the limit" if options.limits else ""
+    except KeyboardInterrupt as why:
+        until = " until the limit" if options.limits and not options.stand_by else ""
         logging.warning("The groups keep their machines%s. --tear-down removes them.", until)
-        return 130
+        return 128 + int(why.args[0] if why.args else signal.SIGINT)
     return 0
 
 
