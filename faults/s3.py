@@ -54,7 +54,7 @@ class S3:
 
     Attributes:
         requests: Each request's method, the names in its query, and the gateway's refusal.
-        forbids_addresses: Only servers get in, as if a bucket's policy left out a worker's network.
+        forbidden: Only servers may use these methods, as if a policy left out a worker's network.
     """
 
     def __init__(self, host: Host) -> None:
@@ -71,7 +71,7 @@ class S3:
         }
         options = (f"--address=127.0.0.1:{_MINIO_PORT}", f"--certs-dir={host.new_folder('certs')}")
         host.spawn("minio", "server", *options, data, env=settings, name="minio")
-        self.forbids_addresses = False
+        self.forbidden: set[str] = set()
         s3 = self
 
         class Gateway(BaseHTTPRequestHandler):
@@ -80,7 +80,7 @@ class S3:
             def relay(self) -> None:
                 body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
                 refused = refusal(self.command, self.path, self.headers, body)
-                if "X-Amz-Signature" in self.path and s3.forbids_addresses:
+                if "X-Amz-Signature" in self.path and self.command in s3.forbidden:
                     refused = 403, "AccessDenied"
                 names = frozenset(parse_qs(urlsplit(self.path).query, keep_blank_values=True))
                 s3.requests.append((self.command, names, refused[1] if refused else ""))

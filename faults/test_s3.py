@@ -54,17 +54,23 @@ class StrictStoreTest(FaultTest):
         self.assertEqual(["PUT AccessDenied"], self.s3.refused())
 
     def test_a_machine_that_the_store_forbids_hands_its_job_back_until_it_is_let_in(self) -> None:
+        self.assert_that_it_hands_back({"GET", "PUT"})
+
+    def test_so_does_one_that_may_read_but_not_write(self) -> None:
+        self.assert_that_it_hands_back({"PUT"})
+
+    def assert_that_it_hands_back(self, forbidden: set[str]) -> None:
         script = self.host.script("await go; echo built > out")
         job = self.one.submitted("--output=out", "--", *script)
         self.one.await_state(job, "running")
 
-        self.s3.forbids_addresses = True
+        self.s3.forbidden = forbidden
         (self.host.folder / "go").touch()
 
         self.one.await_state(job, "queued")
         why = "cannot reach the store"
         until(lambda: why in self.one.squall("explain", job).stdout, 20, "its worker says so")
-        self.s3.forbids_addresses = False
+        self.s3.forbidden = set()
         self.one.await_state(job, "succeeded", 30)
 
     def test_the_python_client_stores_files(self) -> None:

@@ -80,6 +80,11 @@ public interface Bucket extends Closeable {
     return "";
   }
 
+  /** The same, by which anyone may write that object again, with these bytes and no others. */
+  default String writeProbeAddress(String name, byte[] data) {
+    return "";
+  }
+
   /** {@code saveAs} may be empty. */
   String downloadAddress(String name, String saveAs);
 }

@@ -239,7 +239,8 @@ public final class Downloads {
         calls.call(
             ObjectsGrpc.getDownloadMethod(),
             asker.toBuilder().addNames(name).setCheck(true).build());
-    return new Route.Reached(reply.getChecked(), reply.getEarlierStore(), reply.getProbeUrl());
+    return new Route.Reached(
+        reply.getChecked(), reply.getEarlierStore(), HttpAddress.readProbe(reply.getProbeUrl()));
   }
 
   private static String describe(String what, String object, @Nullable String how) {

@@ -10,13 +10,17 @@ import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.net.HttpURLConnection;
 import java.net.URI;
+import java.time.Duration;
 import java.util.Base64;
+import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** A presigned address of S3. journal/moving-bytes.md says why it uses HttpURLConnection. */
 record HttpAddress(URI uri) implements Address {
@@ -138,8 +142,27 @@ record HttpAddress(URI uri) implements Address {
     }
   }
 
-  /** Whether the store gives this machine the object at this address. */
-  boolean isReadable() {
+  /** Asks whether the store gives this machine the object at an address, if there is one. */
+  static @Nullable BooleanSupplier readProbe(String url) {
+    return url.isEmpty() ? null : new HttpAddress(URI.create(url))::isReadable;
+  }
+
+  /** The same for whether it takes these few bytes. */
+  static @Nullable BooleanSupplier writeProbe(String url, byte[] data) {
+    return url.isEmpty() ? null : () -> new HttpAddress(URI.create(url)).takes(data);
+  }
+
+  private boolean takes(byte[] data) {
+    Part whole = new Part(Content.of(data), 0, data.length);
+    try {
+      Streams.run(List.of(stream -> put(whole, stream)), new Transfer(Duration.ZERO, moved -> {}));
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  private boolean isReadable() {
     try (InputStream first = get(0, 1)) {
       return first.read() >= 0;
     } catch (IOException e) {

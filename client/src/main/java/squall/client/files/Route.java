@@ -2,9 +2,9 @@ package squall.client.files;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.URI;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import squall.client.SquallException;
 
 /**
@@ -17,11 +17,11 @@ record Route(Address address, boolean writes, Supplier<Reached> check) implement
    * What a server has found at the end of this way.
    *
    * @param earlierStore empty unless it is another store than the one to which new objects go
-   * @param probeUrl as in an UploadReply
+   * @param probe makes a signed request like this way's. It is null unless the store is S3
    */
-  record Reached(boolean works, String earlierStore, String probeUrl) {
-    static final Reached NOTHING = new Reached(false, "", "");
-    static final Reached THE_STORE = new Reached(true, "", "");
+  record Reached(boolean works, String earlierStore, @Nullable BooleanSupplier probe) {
+    static final Reached NOTHING = new Reached(false, "", null);
+    static final Reached THE_STORE = new Reached(true, "", null);
   }
 
   /** Has a transfer that takes this way watch it, if it can hang. */
@@ -61,11 +61,8 @@ record Route(Address address, boolean writes, Supplier<Reached> check) implement
    */
   void requireNotCutOff(StoreUnavailableException failure) throws CutOffException {
     try {
-      BooleanSupplier serves = () -> isReachable(writes);
-      String probeUrl = failure.forbidden ? check.get().probeUrl() : "";
-      if (!probeUrl.isEmpty()) {
-        serves = new HttpAddress(URI.create(probeUrl))::isReadable;
-      }
+      BooleanSupplier probe = failure.forbidden ? check.get().probe() : null;
+      BooleanSupplier serves = probe != null ? probe : () -> isReachable(writes);
       Reached reached = serves.getAsBoolean() ? Reached.NOTHING : check.get();
       if (reached.works() && !serves.getAsBoolean()) {
         throw new CutOffException(

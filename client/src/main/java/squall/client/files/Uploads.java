@@ -208,7 +208,10 @@ public final class Uploads {
   private Route.Reached checkStore() {
     UploadRequest request = UploadRequest.newBuilder().setUploader(uploader).setCheck(true).build();
     UploadReply reply = calls.call(ObjectsGrpc.getUploadMethod(), request);
-    return new Route.Reached(reply.getChecked(), "", reply.getProbeUrl());
+    return new Route.Reached(
+        reply.getChecked(),
+        "",
+        HttpAddress.writeProbe(reply.getWriteProbeUrl(), reply.getProbeData().toByteArray()));
   }
 
   private NewObject.Builder nextLabel() {

@@ -2,7 +2,6 @@ package squall.client.files;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.sun.net.httpserver.HttpHandler;
@@ -11,8 +10,6 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.function.Function;
-import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -42,32 +39,29 @@ class GatewayTest {
         .isEqualTo(isCutOff);
   }
 
-  @Test
-  void soIsOneWhoseUploadIsForbiddenIfItMayNotReadEither() throws Exception {
-    assertThat(isCutOffAfterAForbiddenUpload(false)).isTrue();
-  }
-
-  /** The probe is a read, so it finds nothing wrong. */
-  @Test
-  @Tag("known-issue")
-  void soIsOneThatMayReadButNotWrite() throws Exception {
-    boolean isCutOff = isCutOffAfterAForbiddenUpload(true);
-
-    assertThatThrownBy(() -> assertThat(isCutOff).as("cut off").isTrue())
-        .hasMessageContaining("cut off");
-  }
-
-  private static boolean isCutOffAfterAForbiddenUpload(boolean mayRead) throws Exception {
+  @ParameterizedTest
+  @CsvSource({"NONE, true", "GET, true", "PUT, false"})
+  void soIsOneWhoseUploadIsForbiddenUnlessItMayWriteByAFreshAddress(
+      String allowed, boolean isCutOff) throws Exception {
     HttpHandler store =
-        call ->
-            (mayRead && call.getRequestMethod().equals("GET")
-                    ? answer(206, "x")
-                    : answer(403, "<Error><Code>AccessDenied</Code></Error>"))
-                .handle(call);
-    return isCutOff(
-        store,
-        uri -> new Route(new HttpAddress(uri), true, () -> new Route.Reached(true, "", uri + "2")),
-        new StoreUnavailableException("it answered 403 AccessDenied", true));
+        call -> {
+          call.getRequestBody().readAllBytes();
+          if (!call.getRequestMethod().equals(allowed)) {
+            answer(403, "<Error><Code>AccessDenied</Code></Error>").handle(call);
+          } else {
+            call.getResponseHeaders().add("ETag", "tag");
+            (allowed.equals("GET") ? answer(206, "x") : answer(200, "")).handle(call);
+          }
+        };
+    Function<URI, Route> route =
+        uri ->
+            new Route(
+                new HttpAddress(uri),
+                true,
+                () -> new Route.Reached(true, "", HttpAddress.writeProbe(uri + "2", new byte[1])));
+
+    assertThat(isCutOff(store, route, new StoreUnavailableException("it answered 403", true)))
+        .isEqualTo(isCutOff);
   }
 
   private static HttpHandler answer(int status, String body) {

@@ -28,6 +28,7 @@ final class Hellos {
             .addAllSecrets(request.getSecretsList())
             .addAllAbilitiesValue(request.getAbilitiesValueList())
             .putAllResources(request.getResourcesMap())
+            .setDedicated(request.getDedicated())
             .build());
   }
 

@@ -97,7 +97,15 @@ final class Uploads {
     BucketLink link = store.link(place);
     return StoreHealth.probe(link, place, true)
         .thenCompose(_ -> Presence.probeAddress(link, place))
-        .thenApply(url -> reply.toBuilder().setChecked(true).setProbeUrl(url).build());
+        .thenCombine(
+            Presence.writeProbeAddress(link, place),
+            (toRead, toWrite) ->
+                reply.toBuilder()
+                    .setChecked(true)
+                    .setProbeUrl(toRead)
+                    .setWriteProbeUrl(toWrite)
+                    .setProbeData(Presence.markerBytes())
+                    .build());
   }
 
   Supplier<CompletableFuture<Done>> finish(FinishUploadRequest request, Token token) {

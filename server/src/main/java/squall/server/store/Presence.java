@@ -3,6 +3,7 @@ package squall.server.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static squall.server.call.Refusal.Kind.NOT_FOUND;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.concurrent.CompletableFuture;
@@ -71,6 +72,15 @@ public final class Presence {
   /** An address of the marker, by which a machine can tell whether S3 admits it. */
   public static CompletableFuture<String> probeAddress(BucketLink link, Place place) {
     return link.sign(1, bucket -> bucket.probeAddress(marker(place.getAnchor())));
+  }
+
+  /** The same for writes, which it may be denied alone. It takes {@link #markerBytes}. */
+  public static CompletableFuture<String> writeProbeAddress(BucketLink link, Place place) {
+    return link.sign(1, bucket -> bucket.writeProbeAddress(marker(place.getFolder()), MARKER));
+  }
+
+  public static ByteString markerBytes() {
+    return ByteString.copyFrom(MARKER);
   }
 
   /** What other machines look for. Empty unless the store is a folder. */

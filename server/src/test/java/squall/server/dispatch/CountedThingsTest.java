@@ -15,6 +15,8 @@ import squall.api.FleetRequest;
 import squall.api.GroupRequest;
 import squall.api.JobRequest;
 import squall.api.JobSpec;
+import squall.api.Lease;
+import squall.api.LeaseReply;
 import squall.api.LeaseRequest;
 import squall.api.ListPoolsRequest;
 import squall.api.ListQueuesRequest;
@@ -292,6 +294,20 @@ class CountedThingsTest {
 
     assertThat(cluster.call(cluster.front(0).leases()::acquire, request.build()).getLeasesList())
         .hasSize(2);
+  }
+
+  @Test
+  void aSingleCallMayBeDedicatedToo() {
+    fleet.submit(job("q", 1_000), 1);
+    String asks = fleet.submit(job("q", 1_000).putRequire("disk", "fast"), 1).getFirst();
+    fleet.cluster.advance(1_000);
+    var pull = LeaseRequest.newBuilder().setWorker("w").setSlots(2).putLabels("disk", "fast");
+
+    LeaseReply reply =
+        fleet.cluster.call(
+            fleet.cluster.front(0).leases()::acquire, pull.setDedicated(true).build());
+
+    assertThat(reply.getLeasesList()).map(Lease::getJobId).containsExactly(asks);
   }
 
   @Test

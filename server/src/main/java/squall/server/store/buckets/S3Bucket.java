@@ -46,6 +46,7 @@ import squall.platform.Bucket;
 /** The keys under a prefix in any S3 service. */
 final class S3Bucket implements Bucket {
   private static final int PAGE = 1_000;
+  private static final Duration PROBE_LIFE = Duration.ofHours(1);
   private static final int OK = 200;
   private static final int BAD_REQUEST = 400;
   private static final int FORBIDDEN = 403;
@@ -314,13 +315,18 @@ final class S3Bucket implements Bucket {
    * The length is signed, so that an address takes no more than was allowed. Amazon refuses a
    * Content-MD5 that is not signed too.
    */
-  @Override
-  public String uploadAddress(String name, String multipartId, int part, long bytes, byte[] md5) {
+  private SdkHttpRequest.Builder upload(String name, long bytes, byte[] md5) {
     SdkHttpRequest.Builder request =
         request(name).method(SdkHttpMethod.PUT).putHeader("Content-Length", Long.toString(bytes));
     if (md5.length > 0) {
       request.putHeader("Content-MD5", Base64.getEncoder().encodeToString(md5));
     }
+    return request;
+  }
+
+  @Override
+  public String uploadAddress(String name, String multipartId, int part, long bytes, byte[] md5) {
+    SdkHttpRequest.Builder request = upload(name, bytes, md5);
     if (!multipartId.isEmpty()) {
       request
           .putRawQueryParameter("partNumber", Integer.toString(part))
@@ -342,7 +348,12 @@ final class S3Bucket implements Bucket {
 
   @Override
   public String probeAddress(String name) {
-    return signed(request(name), Duration.ofHours(1));
+    return signed(request(name), PROBE_LIFE);
+  }
+
+  @Override
+  public String writeProbeAddress(String name, byte[] data) {
+    return signed(upload(name, data.length, Md5Utils.computeMD5Hash(data)), PROBE_LIFE);
   }
 
   @Override
