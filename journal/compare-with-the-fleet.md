@@ -108,6 +108,48 @@ The audit saw a flaky test fail beside a broken machine. Under a cap, that machi
 A machine that has passed that work still gives a job's last save straight to its retry. Without that, a sound fleet passed a suite whose saved failure should have failed the retry.
 The trace also showed the broken machine taking the last repeat of a try, whose save the retry gets. A machine in doubt now defers those as it defers second runs.
 
+## Machines that break together
+
+Ten machines that broke beside three sound ones, with a third of the sweep failing, failed 13 sound jobs of 200. We had taken that for the price of the rule. A trace of each failure that stood showed otherwise:
+all 13 were second runs, which the second broken machine put down to chance. But a second run is no draw from the sweep, and a machine's earlier passes say nothing if it has broken since. **Chance now explains only a job's first failure.**
+
+On simulated time: 150 mixes of 31,032 jobs, with 1 to 10 machines that break beside 1 to 8 sound ones, and 60 such mixes in which none breaks.
+
+| Chance explains | Sound jobs failed | Mixes with any | The ten beside three | With none broken: runs, and seconds |
+|---|---|---|---|---|
+| Any failure on a machine that has ever passed that work, or a job's third | 196 | 20 | 13 | 14,587; 871 |
+| A job's first or third | 149 | 19 | At least 6 | 14,621; 903 |
+| **A job's first** | 171 | 16 | 0 | 14,685; 979 |
+
+One mix accounts for 38 of the 171, and had none in the other rows. It has ten broken machines beside one sound one, with 75% failing. What is left is of three kinds:
+
+| What stands | Its twin, which must end |
+|---|---|
+| 21 first failures that chance explains | A sound machine's last failures |
+| Most of the rest. Three broken machines fail a job, while the sound ones are full, or are in doubt for true failures of their own | A block of tests that fails everywhere. Only a run on every machine would tell |
+| A few victims of machines with one slot, which never add up to 16 relapses in time | A flaky test |
+
+Each ends in a failure, never a pass, and is in the limits. That is a statement, and no fix.
+
+## A machine's first long failures
+
+A timeout, or a failure after over a minute, waited 10 s for others and then stood. So every broken machine failed four sound jobs before it came into doubt, however many it failed afterwards.
+Such a failure now stays open while a job that could vouch for it is on the machine, as a quick one does. That costs no run, and the sweep cannot end meanwhile. A failure with a retry left does not wait, since the retry covers it and would start late.
+
+On 25 mixes of 3,492 jobs that fail after 70 s, the sound jobs failed fell from 291 to 83, measured just before a last small change. Of the 83, 80 are on machines that met fewer than five jobs before the sweep ran out.
+Those stand: a sound machine's last failures look the same, and to repeat them would delay every campaign by a job's length. The cost is that a long failure's verdict, and a place under a cap, wait for the machine's next job.
+
+The audit's test beside a broken machine had been expected to fail now and then. On 60 simulated copies of its sweep, one sound job of 3,600 failed, as a first failure that chance explained. A false finding that is saved in time fails one too.
+Both were stated limits already. So that test now asks that only a job which has met the broken machine fails, and the simulation pins the numbers.
+
+## Tests that hang at a sweep's end
+
+If a sweep's last tests all hang, no pass can follow to vouch for any machine, so a job may time out on eight. With 100 such tests of 1,100, a timeout of 5 minutes and 20 machines, the last result came after 2,767 s, against 515 with none hanging.
+
+We let the third machine settle a slow failure, if it had passed that work before (the commit "Let three machines settle a slow failure at a sweep's end"). That gave 1,567 s. But on 50 mixes with broken machines, the sound jobs that failed after a second run rose from 114 to 223.
+Machines that break together near a sweep's end leave the same record, and a guess may cost time but never a verdict, so we took it back. With the two changes above it takes 3,072 s.
+`BadBuildsTest.testsThatHangAtASweepsEndRunOnThreeMachinesAtMost` is expected to fail.
+
 ## Single jobs beside a full fleet
 
 Only a sweep could be barred, so a machine kept failing single jobs that get no second run. A quarantine had been tried, and stopped all other work for one misspelt `--output`. Lanes for each kind of single job would cost the hot path.

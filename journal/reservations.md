@@ -41,3 +41,5 @@ On toy machines of four slots, with short jobs of 3 to 4 s (`ReservationsTest`):
 - A team waited for a machine with its permits together, but unused permits made its wide lane rest. Narrow jobs then took them, again and again: 7 of 16 seeds. A lane whose team waits for a machine no longer rests.
 - Each of three servers at once kept its only machine for one job, so a narrower job had none: 5 of 16 seeds. Unless the job is more urgent, the server that leads its partition now has 3 s to itself.
   After that each server may still keep a machine for the same job. To count them across servers would take a survey, which was not built.
+  It would also gain little. A server that has only machines with long jobs must not keep the others from trying theirs, so each would join in at the first stalled review, after 5 s.
+  The cost is at most two machines for each server. `ReservationsTest.onlyOneServerKeepsMachinesForOneJob` is expected to fail.

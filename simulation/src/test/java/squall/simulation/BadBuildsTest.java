@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import squall.api.Attempt;
 import squall.api.Job;
 import squall.api.JobState;
 import squall.api.Lease;
@@ -85,7 +86,6 @@ final class BadBuildsTest {
   }
 
   @Test
-  @Tag("known-issue")
   void tenThatBreakBesideThreeSoundOnesFailNoSoundJob() {
     JudgedFleet fleet = new JudgedFleet(1);
     fleet.fails = JudgedFleet.percent(33);
@@ -97,9 +97,44 @@ final class BadBuildsTest {
 
     var _ = fleet.awaitVerdicts(600_000);
 
-    assertThat(fleet.jobs()).allMatch(Job::hasResult);
-    assertThatThrownBy(() -> assertThat(fleet.misjudged().size()).as("sound jobs failed").isZero())
-        .hasMessageContaining("sound jobs failed");
+    assertThat(fleet.misjudged()).isEmpty();
+  }
+
+  /** A limit: with no sound machine to ask, it looks like a sweep that truly fails. */
+  @Test
+  void brokenMachinesThatAgreeFailAJobIfNoSoundOneTakesIt() {
+    JudgedFleet fleet = new JudgedFleet(1);
+    fleet.full(Integer.MAX_VALUE);
+    IntStream.range(0, 4).forEach(_ -> fleet.broken(4));
+    fleet.submit(20);
+
+    var _ = fleet.awaitVerdicts(600_000);
+
+    assertThat(fleet.jobs())
+        .allMatch(job -> job.getState() == JobState.JOB_STATE_FAILED)
+        .allMatch(job -> machinesOf(job).size() >= 3);
+  }
+
+  private static Set<String> machinesOf(Job job) {
+    return job.getAttemptsList().stream().map(Attempt::getWorker).collect(toSet());
+  }
+
+  /** No pass can follow to speak for a machine, and each run takes the whole timeout. */
+  @Test
+  @Tag("known-issue")
+  void testsThatHangAtASweepsEndRunOnThreeMachinesAtMost() {
+    JudgedFleet fleet = new JudgedFleet(1);
+    fleet.failMs = 600_000;
+    fleet.fails = lease -> lease.getIndex() > 160;
+    IntStream.range(0, 10).forEach(_ -> fleet.sound(16));
+    fleet.submit(160 + 24, sweep -> sweep.getJobBuilder().setTimeoutMs(10_000));
+
+    var _ = fleet.awaitVerdicts(600_000);
+
+    assertThat(fleet.misjudged()).isEmpty();
+    int most = fleet.jobs().stream().mapToInt(it -> machinesOf(it).size()).max().orElseThrow();
+    assertThatThrownBy(() -> assertThat(most).as("machines for one job").isLessThanOrEqualTo(3))
+        .hasMessageContaining("machines for one job");
   }
 
   /** With hardly a pass anywhere, it looks like a fleet of broken machines. */

@@ -21,6 +21,7 @@ import squall.api.FailuresRequest;
 import squall.api.Job;
 import squall.api.JobState;
 import squall.api.Lease;
+import squall.api.Outcome;
 import squall.api.Verb;
 import squall.simulation.client.Fate;
 import squall.simulation.client.Script;
@@ -211,14 +212,14 @@ final class BrokenMachinesTest {
     assertThat(fleet.quarantined()).isOne();
   }
 
-  /** See journal/bugs/second-run-gets-a-new-time-limit.md. */
+  /** A limit. Its twin is {@code TrueFailuresTest.aFasterMachinePassesNoOverrunByResumingIt}. */
   @Test
-  @Tag("known-issue")
-  void aSlowOneFailsNoJobThatSaves() {
+  void aSlowOnesTimeoutsStandIfTheirJobsHadSaved() {
     resumeFrom(new Fate(16_000, 0, false, true));
 
-    assertThatThrownBy(() -> assertThat(fleet.misjudged()).isEmpty())
-        .hasMessageContaining("OUTCOME_TIMEOUT");
+    assertThat(fleet.jobs())
+        .hasSize(16)
+        .allMatch(job -> job.getResult().getOutcome() == Outcome.OUTCOME_TIMEOUT);
   }
 
   private void resumeFrom(Fate onBrokenMachine) {
@@ -401,8 +402,20 @@ final class BrokenMachinesTest {
     awaitRightVerdicts();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void soAreThoseThatComeOneAfterAnother(int slots) {
+    fleet.failMs = 600_000;
+    fleet.passMs = 1_000;
+    fleet.full(65_000);
+    fleet.broken(slots);
+    fleet.submit(30, sweep -> sweep.getJobBuilder().setTimeoutMs(12_000));
+
+    awaitRightVerdicts();
+  }
+
   @Test
-  void theFirstLongFailuresStandAndAreNamedOnceTheMachineIsFoundBroken() {
+  void aFewLongFailuresThatNoJobFollowsStandAndAreNamedOnceTheMachineIsFoundBroken() {
     fleet.failMs = 61_000;
     SimWorker machine = fleet.broken(16);
     fleet.submit(4);

@@ -1,6 +1,7 @@
 package squall.server.dispatch;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.server.ToyFleet.job;
 import static squall.server.ToyMachine.hello;
 
@@ -8,6 +9,7 @@ import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -71,16 +73,28 @@ final class DispatchCostTest {
   @ParameterizedTest
   @CsvSource({"4, 8, 500", "16, 1000, 1"})
   void amongSixteenThousandShapesThatAllFit(int widths, int sizes, int choices) {
-    long few = new DispatchCostTest().bytesAmongShapes(widths, 4, 4, 1);
+    long few = new DispatchCostTest().bytesAmongShapes(widths, 4, 4, 1, 1);
 
-    assertThat(bytesAmongShapes(widths, widths, sizes, choices)).isLessThan(3 * few);
+    assertThat(bytesAmongShapes(widths, widths, sizes, choices, 1)).isLessThan(3 * few);
   }
 
-  private long bytesAmongShapes(int widest, int widths, int sizes, int choices) {
+  /** See "What is left" in journal/dispatch-cost.md. */
+  @Test
+  @Tag("known-issue")
+  void alsoIfTheyAreSpreadOverAHundredQueues() {
+    long few = new DispatchCostTest().bytesAmongShapes(16, 4, 4, 1, 1);
+    long many = bytesAmongShapes(16, 16, 2, 500, 101);
+
+    assertThatThrownBy(() -> assertThat(many).as("bytes for a job").isLessThan(2 * few))
+        .hasMessageContaining("bytes for a job");
+  }
+
+  private long bytesAmongShapes(int widest, int widths, int sizes, int choices, int queues) {
     int labels = 9;
     IntFunction<JobSpec> shaped =
         i -> {
-          JobSpec.Builder job = job("q", 20).setSlots(widest - i % widths * widest / widths);
+          JobSpec.Builder job =
+              job("q" + i % queues, 20).setSlots(widest - i % widths * widest / widths);
           int choice = ~(i / widths / sizes % choices);
           IntStream.range(0, labels)
               .filter(bit -> (choice >> bit & 1) == 1)

@@ -1,11 +1,13 @@
 package squall.server.dispatch;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.api.JobState.JOB_STATE_QUEUED;
 import static squall.server.ToyFleet.job;
 import static squall.server.ToyMachine.hello;
 
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -104,6 +106,19 @@ final class ReservationsTest {
       cluster.advance(5_050);
       assertThat(fleet.machines).filteredOn(it -> it.busySlots() < 3).hasSizeLessThanOrEqualTo(6);
     }
+  }
+
+  /** See journal/reservations.md. */
+  @Test
+  @Tag("known-issue")
+  void onlyOneServerKeepsMachinesForOneJob() {
+    fill(Room.SLOTS, 30, 30, 3_000);
+    submitWide(Room.SLOTS);
+    cluster.advance(30_000);
+
+    long kept = fleet.machines.stream().filter(it -> it.busySlots() < 3).count();
+    assertThatThrownBy(() -> assertThat(kept).as("machines kept").isLessThanOrEqualTo(2))
+        .hasMessageContaining("machines kept");
   }
 
   @Test

@@ -28,6 +28,9 @@ public final class Blame {
   /** How long a failure waits for others that would change what is done with it. */
   private static final long COMPANY_MS = 10_000;
 
+  /** By then its slot has another job, if any waits. */
+  private static final long NEXT_JOB_MS = 1_000;
+
   /**
    * A job that has relapsed so often, over so long, is not kept for a conviction that is far off.
    */
@@ -183,9 +186,7 @@ public final class Blame {
     records.allWork.onFailure(failure);
     records.of(lease.kind).onFailure(failure);
     restraint.onFailure(failure);
-    boolean mayGetCompany =
-        !failure.getsNoSecondRun() && (hasOthersLike(failure) || running.any(failure::isLike));
-    if (isDoubtful(failure) || mayGetCompany) {
+    if (isDoubtful(failure) || !failure.getsNoSecondRun()) {
       ProvisionalFailure before = byJob.put(lease.jobId(), failure);
       if (before != null && lease.isSecondRun) {
         failure.follow(before);
@@ -199,7 +200,7 @@ public final class Blame {
 
   /**
    * It goes by the fleet's rate as last heard, and only decides whether to ask the servers. Any
-   * other failure is open only for the moment in which more may join it.
+   * other failure is open only while {@link #mayGetCompany}.
    */
   private boolean isDoubtful(ProvisionalFailure failure) {
     failure.doubtful |=
@@ -208,18 +209,15 @@ public final class Blame {
   }
 
   /**
-   * Whether the machine fails that work no more often than the fleet does. Against another machine
-   * in doubt its word counts only if it has passed such work, since both may be broken alike.
+   * Whether the machine fails that work no more often than the fleet does. That does not settle a
+   * job which other machines have failed, since they may all have broken together.
    */
   private boolean isExplained(ProvisionalFailure failure) {
-    int failedOn = failure.finding.getFailedOn();
     return (!failure.isCheapToRepeat() || records.isWithinChance(failure.lease.kind))
         && !records.isInDoubt(failure.lease.kind)
         && !quarantine.isOn()
         && !isRefuted()
-        && (failedOn == 1
-            || failedOn >= SecondRuns.QUORUM
-            || records.of(failure.lease.kind).hasPassed());
+        && failure.finding.getFailedOn() == 1;
   }
 
   public void onFinding(Finding finding) {
@@ -332,7 +330,7 @@ public final class Blame {
         }
       } else if (leaving || cannotRunAgain(failure, nowMs)) {
         stand(failure);
-      } else if (!isDoubtful(failure) && nowMs - failure.endedAtMs >= COMPANY_MS) {
+      } else if (!isDoubtful(failure) && !mayGetCompany(failure, nowMs)) {
         records.of(failure.lease.kind).passedLast = false;
         stand(failure);
       }
@@ -343,6 +341,20 @@ public final class Blame {
       alarm.setBy(nowMs + REVIEW_MS);
     }
     onChange.run();
+  }
+
+  /**
+   * Whether the machine's next jobs may yet put it in doubt. To wait for them takes no slot, and
+   * their sweep cannot end meanwhile. It would only hold up a retry.
+   */
+  private boolean mayGetCompany(ProvisionalFailure failure, long nowMs) {
+    boolean awaitsLaterJob =
+        running.leases().stream().anyMatch(it -> it.isRunning() && failure.isVouchedForBy(it))
+            || open()
+                .anyMatch(it -> failure.isLike(it.lease) && nowMs - it.endedAtMs < NEXT_JOB_MS);
+    return (awaitsLaterJob && !failure.lease.hasRetryLeft)
+        || (nowMs - failure.endedAtMs < COMPANY_MS
+            && (hasOthersLike(failure) || running.any(failure::isLike)));
   }
 
   private static long asGoodAsAPassMs(ProvisionalFailure failure, boolean wary) {

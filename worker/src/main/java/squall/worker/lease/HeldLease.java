@@ -168,7 +168,7 @@ public final class HeldLease {
     copy = new Copy.Gone(nowMs, ending);
   }
 
-  boolean isRunning() {
+  public boolean isRunning() {
     return copy instanceof Copy.Running;
   }
 
