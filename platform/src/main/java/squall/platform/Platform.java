@@ -12,6 +12,14 @@ public interface Platform {
   /** A new loop whose tasks do not wait for the disk, except to read. */
   Loop newLoop(String name);
 
+  /**
+   * The same for thousands of short tasks a second. It may wake other such loops a moment late, so
+   * as to do that less often. It must have timers, and must never wait for another thread.
+   */
+  default Loop newBusyLoop(String name) {
+    return newLoop(name);
+  }
+
   /** A new loop for tasks that write and sync, which a slow disk may hold up for any time. */
   Loop newDiskLoop(String name);
 

@@ -37,6 +37,7 @@ final class Link implements PeerConnection.Owner {
   private final AtomicLong queuedBytes = new AtomicLong();
   private final AtomicBoolean drainDue = new AtomicBoolean();
   private final List<Outgoing> batch = new ArrayList<>();
+  private final Runnable waker = this::drainSoon;
   private State state = State.IDLE;
   private @Nullable Channel channel;
   private boolean written;
@@ -66,7 +67,7 @@ final class Link implements PeerConnection.Owner {
     }
     queuedBytes.addAndGet(Frames.HEADER_BYTES + message.size());
     queue.add(message);
-    drainSoon();
+    WakeUps.wake(waker);
     return true;
   }
 

@@ -1,5 +1,6 @@
 package squall.platform.real;
 
+import java.util.function.Consumer;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -84,10 +85,21 @@ public final class RealPlatform implements Platform, AutoCloseable {
 
   @Override
   public Loop newLoop(String name) {
-    ThreadLoop loop =
-        new ThreadLoop(name, failure -> halt("A task of " + name + " failed", failure));
+    return keep(new ThreadLoop(name, halting(name)));
+  }
+
+  @Override
+  public Loop newBusyLoop(String name) {
+    return keep(ThreadLoop.busy(name, halting(name)));
+  }
+
+  private Loop keep(ThreadLoop loop) {
     loops.add(loop);
     return loop;
+  }
+
+  private Consumer<Throwable> halting(String loop) {
+    return failure -> halt("A task of " + loop + " failed", failure);
   }
 
   @Override

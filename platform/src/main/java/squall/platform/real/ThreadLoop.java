@@ -27,9 +27,6 @@ public final class ThreadLoop implements Loop, AutoCloseable {
   /** Its milliseconds begin with the wall clock's, so that servers can act at the same instant. */
   private static final long ORIGIN_NANOS = startOfThisMillisecond();
 
-  /** The loops that a thread has given tasks and has yet to wake, while it holds that back. */
-  private static final ThreadLocal<@Nullable List<Thread>> UNWOKEN = new ThreadLocal<>();
-
   private static final long MAX_DELAY_MS = Duration.ofDays(36_500).toMillis();
   private static final int TASKS_BETWEEN_TIMER_CHECKS = 64;
 
@@ -38,6 +35,9 @@ public final class ThreadLoop implements Loop, AutoCloseable {
   private final RandomGenerator random = new SplittableRandom();
   private final AtomicBoolean asleep = new AtomicBoolean();
 
+  private final WakeUps owed = new WakeUps();
+  private final Runnable waker = this::wake;
+  private final boolean isBusy;
   private final Thread thread;
   private volatile boolean closed;
   private volatile long busyNanos;
@@ -46,7 +46,11 @@ public final class ThreadLoop implements Loop, AutoCloseable {
 
   /** Starts the thread. If a task throws, the loop ends and {@code onFailure} is told. */
   public ThreadLoop(String name, Consumer<Throwable> onFailure) {
+    this(name, false, onFailure);
+  }
 
+  private ThreadLoop(String name, boolean isBusy, Consumer<Throwable> onFailure) {
+    this.isBusy = isBusy;
     thread =
         Thread.ofPlatform()
             .name(name)
@@ -55,31 +59,20 @@ public final class ThreadLoop implements Loop, AutoCloseable {
             .start(this::run);
   }
 
+  /** The same for a loop that holds its {@link WakeUps} back, and whose own may be held back. */
+  public static ThreadLoop busy(String name, Consumer<Throwable> onFailure) {
+    return new ThreadLoop(name, true, onFailure);
+  }
+
   @Override
   public void execute(Runnable task) {
     tasks.add(task);
-    if (asleep.get() && asleep.compareAndSet(true, false)) {
-      List<Thread> unwoken = UNWOKEN.get();
-      if (unwoken == null) {
-        LockSupport.unpark(thread);
+    if (asleep.get()) {
+      if (isBusy) {
+        WakeUps.wake(waker);
       } else {
-        unwoken.add(thread);
+        wake();
       }
-    }
-  }
-
-  /**
-   * Runs a short task, and wakes the loops that it gives work only at its end. Each then finds all
-   * of it, where it would otherwise begin, send and sync with the first piece alone.
-   */
-  public static void wakingOthersAfter(Runnable task) {
-    List<Thread> unwoken = new ArrayList<>();
-    UNWOKEN.set(unwoken);
-    try {
-      task.run();
-    } finally {
-      UNWOKEN.set(null);
-      unwoken.forEach(LockSupport::unpark);
     }
   }
 
@@ -138,7 +131,16 @@ public final class ThreadLoop implements Loop, AutoCloseable {
     }
   }
 
+  private void wake() {
+    if (asleep.compareAndSet(true, false)) {
+      LockSupport.unpark(thread);
+    }
+  }
+
   private void run() {
+    if (isBusy) {
+      owed.holdOnThisThread();
+    }
     long busy = 0;
 
     long now = nowNanos();
@@ -167,9 +169,11 @@ public final class ThreadLoop implements Loop, AutoCloseable {
     for (int i = 0; i < TASKS_BETWEEN_TIMER_CHECKS && !closed; i++) {
       Runnable task = tasks.poll();
       if (task == null) {
+        owed.release();
         return true;
       }
       task.run();
+      owed.releaseIfDue();
     }
     return false;
   }

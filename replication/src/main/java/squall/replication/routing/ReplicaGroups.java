@@ -36,7 +36,7 @@ public final class ReplicaGroups {
     seen = new SeenPositions(found.size());
     int loops = Math.clamp(Math.ceilDiv(platform.cores(), 2), 1, MAX_LOOPS);
     for (int i = 0; i < Math.min(loops, found.size()); i++) {
-      shards.add(new Shard(platform.newLoop("replicas-" + i), platform.network(), roster));
+      shards.add(new Shard(platform.newBusyLoop("replicas-" + i), platform.network(), roster));
     }
     found.forEach(
         remains -> replicas.add(shard(remains.group()).add(node, remains, seen, onNewLeader)));

@@ -98,7 +98,7 @@ public final class SquallServer {
     loop = node.onClusterTime(platform.newLoop("host"));
     front =
         Front.start(
-                node.onClusterTime(platform.newLoop("front")),
+                node.onClusterTime(platform.newBusyLoop("front")),
                 node,
                 frontConfig,
                 StoreAccess.real(

@@ -1,5 +1,7 @@
 package squall.server.host.transport;
 
+import squall.platform.real.WakeUps;
+import io.netty.util.concurrent.AbstractEventExecutor;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.channel.EventLoop;
@@ -45,6 +47,7 @@ public final class LentLoops {
 
   private final class Lent implements Loop {
     private final EventLoop thread;
+    private final Runnable waker = this::wake;
     private final RandomGenerator random = new SplittableRandom();
 
     Lent(EventLoop thread) {
@@ -54,9 +57,20 @@ public final class LentLoops {
     @Override
     public void execute(Runnable task) {
       try {
-        thread.execute(() -> runOrHalt(task));
+        ((AbstractEventExecutor) thread).lazyExecute(() -> runOrHalt(task));
       } catch (RejectedExecutionException _) {
-        // The port has been closed, with all its calls.
+        return; // The port has been closed, with all its calls.
+      }
+      if (!thread.inEventLoop()) {
+        WakeUps.wake(waker);
+      }
+    }
+
+    private void wake() {
+      try {
+        thread.execute(() -> {});
+      } catch (RejectedExecutionException _) {
+        // It has been closed since.
       }
     }
 
@@ -94,7 +108,7 @@ public final class LentLoops {
     /** Netty would log the failure, and go on with state that is in doubt. */
     private void runOrHalt(Runnable task) {
       try {
-        ThreadLoop.wakingOthersAfter(task);
+        WakeUps.after(task);
       } catch (RuntimeException | Error e) {
         host.execute(
             () -> {

@@ -9,11 +9,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An event loop's wait for its sockets, which can be told to sleep through their news for a while.
- * Tasks and timers still wake it, and it reads the sockets whenever it is awake.
+ * Tasks and timers still wake it, but it reads the sockets again only as the rest ends.
  */
 final class RestingSockets implements IoHandler {
   /** A request may take a few reads of its socket, and should not miss its beat for that. */
   private static final int POLLS_ON_WAKING = 3;
+
+  /** A timer that was set for the end of a rest may come this much sooner. */
+  private static final long EARLY_NANOS = 200_000;
 
   private static final IoHandlerContext WITHOUT_WAITING =
       new IoHandlerContext() {
@@ -54,7 +57,7 @@ final class RestingSockets implements IoHandler {
       drained = false;
       return sockets.run(context);
     }
-    if (!drained || !context.canBlock()) {
+    if (!drained) {
       return poll(1);
     }
     // Whoever adds a task after this is set will see it. Earlier tasks are seen below.
@@ -63,7 +66,7 @@ final class RestingSockets implements IoHandler {
       LockSupport.parkNanos(Math.min(restUntilNanos - nowNanos, context.delayNanos(nowNanos)));
     }
     sleeper = null;
-    return poll(POLLS_ON_WAKING);
+    return restUntilNanos - System.nanoTime() > EARLY_NANOS ? 0 : poll(POLLS_ON_WAKING);
   }
 
   private int poll(int times) {
@@ -82,8 +85,9 @@ final class RestingSockets implements IoHandler {
     Thread asleep = sleeper;
     if (asleep != null) {
       LockSupport.unpark(asleep);
+    } else {
+      sockets.wakeup();
     }
-    sockets.wakeup();
   }
 
   @Override
