@@ -1,11 +1,10 @@
 package squall.server.host.transport;
 
-import squall.platform.real.WakeUps;
-import io.netty.util.concurrent.AbstractEventExecutor;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.IoHandlerFactory;
+import io.netty.util.concurrent.AbstractEventExecutor;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
@@ -16,6 +15,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import squall.platform.Loop;
 import squall.platform.real.ThreadLoop;
+import squall.platform.real.WakeUps;
 import squall.server.call.SocketLoop;
 
 /** Lends the port's event loops to the services, as loops like any other. */
