@@ -146,7 +146,7 @@ Both were stated limits already. So that test now asks that only a job which has
 
 If a sweep's last tests all hang, no pass can follow to vouch for any machine, so a job may time out on eight. With 100 such tests of 1,100, a timeout of 5 minutes and 20 machines, the last result came after 2,767 s, against 515 with none hanging.
 
-We let the third machine settle a slow failure, if it had passed that work before (the commit "Let three machines settle a slow failure at a sweep's end"). That gave 1,567 s. But on 50 mixes with broken machines, the sound jobs that failed after a second run rose from 114 to 223.
+We let the third machine settle a slow failure, if it had passed that work before (017fdb66). That gave 1,567 s. But on 50 mixes with broken machines, the sound jobs that failed after a second run rose from 114 to 223.
 Machines that break together near a sweep's end leave the same record, and a guess may cost time but never a verdict, so we took it back. With the two changes above it takes 3,072 s.
 `BadBuildsTest.testsThatHangAtASweepsEndRunOnThreeMachinesAtMost` is expected to fail.
 
