@@ -210,6 +210,21 @@ No flag bounds the queue, and a server cannot know at its start whether its core
 A loop read one TLS record of each socket in a turn, so that no connection's calls could fill it. But a cold loop has few turns, and a call of a thousand jobs is several records long.
 The rest of a message that has been given room begins no further call, so it is now read at once, up to 256 KiB in a turn (`SocketReads`).
 
-We could not time that on our crowded host, where the rig's own cold start left the server half idle for 8 s.
+Such a call has 234 KB. We could not time that change on our crowded host, where the rig's own cold start left the server half idle for 8 s.
+With it, [the fixed heap](short-pauses.md) and cheaper reads, an idle machine gave this for x1 on three servers of 4 cores. Each row is one run.
+
+| | Jobs refused | Longest wait, s | Fleet full, s | Cores that the host took |
+|---|---|---|---|---|
+| As built | 572 | 14.3 | 18.4 | 1.0 |
+| Again | 2,966 | 13.3 | 16.8 | 0 |
+| One optimising thread | 5 | 15.2 | 19.4 | 1.3 |
+| Compiling ahead | 0 | 14.8 | 18.1 | 3.8 |
+| Higher thresholds for the optimising compiler, and less inlining by the quick one | 8,581 | 16.1 | 18.6 | 0.1 |
+| The rig's callers in eight processes | 343 | 15.7 | 18.6 | 1.6 |
+
+So no flag was changed, and **the wait still misses its 12 s.** Servers were busy from the second second on. They accepted 228,000 jobs in the first 7 s, and a million in the next 7.
+
+Timing the large calls inside a server showed one more wait. Only eight of a loop's may pass the queue, and a ninth joined the single jobs, where it was late at once. It then held up its sender for up to 4 s, and its thousand jobs could be refused.
+Up to 24 now wait for one of the eight places instead. That is not in the table.
 
 Later runs on idle machines are in [performance](../docs/performance.md#against-050), for x1, and in [where the time goes](where-the-time-goes.md#each-change-by-itself), for x1.5.

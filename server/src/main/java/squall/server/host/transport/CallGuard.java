@@ -36,7 +36,7 @@ public final class CallGuard {
 
   final TokenCheck tokens;
   final Load load;
-  final Unpackers unpackers = new Unpackers();
+  Function<CallClass, Executor> unpackers = new Unpackers()::of;
   final LongAdder openCalls = new LongAdder();
   final AtomicInteger openStreams = new AtomicInteger();
   private final List<Budget> budgets;

@@ -85,6 +85,9 @@ final class CallQueue {
 
   private static final int MOST_PASSING = 8;
 
+  /** These wait for those. Among the single jobs each would be late, and hold up its sender. */
+  private static final int MOST_WAITING_TO_PASS = 24;
+
   private static final Comparator<Flow> BY_TURN = Comparator.comparingLong(flow -> flow.turn);
 
   private static final long NEVER = Long.MIN_VALUE / 2;
@@ -172,8 +175,7 @@ final class CallQueue {
     if (callClass != CallClass.CHANGE || !call.isLarge() || flow.isHeavy(call.queuedMs)) {
       return false;
     }
-    passed.removeIf(earlier -> !earlier.inWindow);
-    return flow.calls.isEmpty() && passing.size() + passed.size() < MOST_PASSING;
+    return flow.calls.isEmpty() && passing.size() < MOST_WAITING_TO_PASS;
   }
 
   private boolean isBurstOfReads(Flow crowded, long nowMs) {
@@ -197,7 +199,8 @@ final class CallQueue {
     }
     long nowMs = nowMs();
     window.adapt(loop.guard.load, nowMs);
-    while (!passing.isEmpty()) {
+    passed.removeIf(earlier -> !earlier.inWindow);
+    while (!passing.isEmpty() && passed.size() < MOST_PASSING) {
       passed.add(passing.remove());
       begin(passed.getLast(), nowMs);
     }
@@ -206,6 +209,8 @@ final class CallQueue {
         begin(takeTurn(flows.remove(), nowMs), nowMs);
       } else if (!late.isEmpty()) {
         begin(late.removeLast(), nowMs);
+      } else if (!passing.isEmpty()) {
+        begin(passing.remove(), nowMs);
       } else if (!heavyFlows.isEmpty() && window.hasRoomForHeavy(heavyShare(nowMs))) {
         begin(takeTurn(heavyFlows.remove(), nowMs), nowMs);
       } else {
@@ -318,6 +323,10 @@ final class CallQueue {
   }
 
   private void refuseOverdue(long nowMs) {
+    while (hasWaited(passing, callClass.longestWaitMs, nowMs)) {
+      waiting--;
+      passing.remove().fail(callClass.tooMany.pick());
+    }
     while (hasWaited(late, callClass.longestWaitMs, nowMs)) {
       waiting--;
       lastReturnMs =

@@ -116,7 +116,7 @@ final class SingleCall extends IncomingCall {
               }
               return unpack(bytes);
             },
-            loop.guard.unpackers.of(callClass))
+            loop.guard.unpackers.apply(callClass))
         .whenCompleteAsync((_, _) -> {}, this::later);
   }
 

@@ -152,6 +152,23 @@ class LastingOverloadTest {
   }
 
   @Test
+  void theNextLargeOnesWaitForThoseAndNotAmongTheSingleOnes() {
+    SimulatedPort port = new SimulatedPort(250);
+    Crowd singles = new Crowd(port, port.submit, 1_000, 1_000);
+    pass(port, SETTLE_S, singles);
+    byte[] large = SubmitRequest.newBuilder().setKey("k".repeat(20_000)).build().toByteArray();
+    AtomicInteger answered = new AtomicInteger();
+    ClientConnection sender = port.connect();
+
+    for (int i = 0; i < 20; i++) {
+      port.call(sender, port.submit, large, answered::incrementAndGet, _ -> {});
+    }
+    pass(port, 4, singles);
+
+    assertThat(answered).hasValue(20);
+  }
+
+  @Test
   void heavyReadersMakeWayForSubmissions() {
     SimulatedPort port = new SimulatedPort(1_000);
     Crowd submitters = new Crowd(port, port.submit, 400, 1_200);

@@ -69,6 +69,7 @@ final class SimulatedPort {
     var guard =
         new CallGuard(new AnyToken(), services, () -> entryMs + electionMs, 1 << 30, _ -> 1 << 30);
     guard.lend(_ -> new SocketLoop(new World(1).newLoop("unused"), _ -> rests++));
+    guard.unpackers = _ -> Runnable::run;
     loop = guard.attachTo(thread).loop;
   }
 
