@@ -13,6 +13,7 @@ from audit.record import Record
 from audit.run import Plan, run
 
 from faults.case import FaultTest
+from faults.verdicts import KnownIssue
 
 PLAN = Plan(11, SHAPES["three"], ["kill", "freeze"], 15, deletes=True, fleet=True, files=True)
 
@@ -21,7 +22,8 @@ SAFETY = ("kept-failures", "saved-cases", "stored-resumption", "outputs", "input
 
 
 class AuditedFleetTest(FaultTest):
-    def test_no_failure_is_lost_and_only_a_broken_machine_fails_a_sound_test(self) -> None:
+    @KnownIssue("unjudged-machine-fails-sound-jobs", "fails no sound test", sometimes=True)
+    def test_every_verdict_is_right_beside_a_broken_machine(self) -> None:
         os.environ.update(self.host.env)
         history = History(Record.read(run(self.host.new_folder("audit"), PLAN)))
 
@@ -30,8 +32,8 @@ class AuditedFleetTest(FaultTest):
         seen = evidence(history)
         for kind in ("tests", "builds"):
             self.assertGreater(seen[kind], 0, kind)
-        # docs/limits.md says when those failures stand.
         for test in tests(history):
             if test["sort"] == "sound" and state_of(test["view"]) == "failed":
                 workers = [attempt["worker"] for attempt in test["view"]["attempts"]]
                 self.assertIn(BROKEN, " ".join(workers + test["ledger"]), test)
+        self.assertEqual(0, len(list(CHECKS["blame"](history))), "it fails no sound test")

@@ -140,7 +140,7 @@ On 25 mixes of 3,492 jobs that fail after 70 s, the sound jobs failed fell from 
 Those stand: a sound machine's last failures look the same, and to repeat them would delay every campaign by a job's length. The cost is that a long failure's verdict, and a place under a cap, wait for the machine's next job.
 
 The audit's test beside a broken machine had been expected to fail now and then. On 60 simulated copies of its sweep, one sound job of 3,600 failed, as a first failure that chance explained. A false finding that is saved in time fails one too.
-Both were stated limits already. So that test now asks that only a job which has met the broken machine fails, and the simulation pins the numbers.
+We first took both for stated limits, and let that test ask only that a failed job has met the broken machine. A second reader found that this allowed any number of them, so the strict form is back, and is still expected to fail at times.
 
 ## Tests that hang at a sweep's end
 

@@ -1,6 +1,6 @@
 # A broken machine that is never judged fails sound jobs
 
-inherited-9, inherited-19, and the second script of inherited-12. Found by a model that tried the known issues. **A stated limit.** [Two parts were later mended](../compare-with-the-fleet.md#machines-that-break-together).
+inherited-9, inherited-19, and the second script of inherited-12. Found by a model that tried the known issues. **Open.** [Two parts were later mended](../compare-with-the-fleet.md#machines-that-break-together).
 
 **How it shows.** A broken machine leaves before 16 relapses, and its failures stand. A job that then skips itself elsewhere fails too. If the job had a false finding accepted there, so do its retries.
 
