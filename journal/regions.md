@@ -29,6 +29,7 @@ The home is a setting of the directory, so it can change while the cluster runs.
 - **Two of five replicas are at home,** so that a death there moves no leader away. Which of the others has two does not matter for a commit, which needs only one of the nearer.
 - **Without the home, leaders gather in one region.** If they were spread over both, a call to the wrong one would take 80 ms twice.
 - **Servers far from the leaders ask to be avoided,** as slow ones do, but pass `/healthz`. Both clients already obey that. One that can reach no other dials the others once a second while it makes calls.
+- **Workers are still evened out over all regions.** We first kept that within a region, and took it back: those that had fled a lost region would never have returned, and the home's servers have the most to do.
 
 ## What it gave
 

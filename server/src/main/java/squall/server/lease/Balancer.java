@@ -2,17 +2,14 @@ package squall.server.lease;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Maps;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import squall.replication.Cluster.Member;
-import squall.replication.Server;
 import squall.server.FrontParts;
 
 /**
- * Points workers from a full server to emptier ones of its region. Workers pick a server at random,
- * but stay wherever a failure or a slow start has driven them. The front's loop owns it.
+ * Points workers from a full server to emptier ones. Workers pick a server at random, but stay
+ * wherever a failure or a slow start has driven them. The front's loop owns it.
  */
 public final class Balancer {
   private static final double TOLERATED = 1.05;
@@ -34,10 +31,7 @@ public final class Balancer {
   }
 
   /** Takes a census of the servers that answered, by name. */
-  public void review(Map<String, Integer> census) {
-    String region = regionOf(parts.cluster().self());
-    Map<String, Integer> workers =
-        new HashMap<>(Maps.filterKeys(census, name -> regionOf(name).equals(region)));
+  public void review(Map<String, Integer> workers) {
     double mean = workers.values().stream().mapToInt(count -> count).average().orElse(0);
     int own = workers.getOrDefault(parts.cluster().self(), 0);
     if (own <= mean * TOLERATED
@@ -56,14 +50,6 @@ public final class Balancer {
         .filter(session -> !session.pointedAway)
         .limit(vacancies.isEmpty() ? 0 : leaving)
         .forEach(session -> session.pointTo(draw(vacancies).url()));
-  }
-
-  private String regionOf(String server) {
-    return parts.cluster().members().stream()
-        .filter(member -> member.name().equals(server))
-        .map(member -> Server.regionOf(member.zone()))
-        .findFirst()
-        .orElse("");
   }
 
   private record Vacancy(Member server, double room) {}
