@@ -22,6 +22,12 @@ public final class WorkerRedirector {
   /** The others are known to be well. */
   private static final int SHARES_IF_UNFIT = 3;
 
+  /**
+   * A large fleet's handshakes would delay calls everywhere, and a slow spell is often brief. A
+   * worker whose leases are in danger does not wait to be sent.
+   */
+  private static final int MOST_IN_A_STEP = 250;
+
   /** The rest of a server's connections are left for callers. */
   private static final double WORKERS_SHARE = 0.875;
 
@@ -51,9 +57,10 @@ public final class WorkerRedirector {
     if (unfit || stepsCutOff > PATIENCE_STEPS) {
       int shares = unfit ? SHARES_IF_UNFIT : SHARES;
       sessions
-          .all()
+          .alive()
           .filter(session -> session.id() % shares == stepsCutOff % shares)
           .filter(session -> unfit || session.pull().freeSlots() > 0)
+          .limit(MOST_IN_A_STEP)
           .forEach(session -> session.order(Order.ORDER_MOVE));
     }
     parts.loop().schedule(STEP_MS, this::start);
