@@ -115,6 +115,8 @@ final class FrameConnection extends ChannelInboundHandlerAdapter {
 
   private void recognise(String token) {
     pass = connection.recognise("Bearer " + token);
+    // The call that it was opened for may have been answered elsewhere meanwhile.
+    connection.noteOpenCalls(calls.size());
     pong();
     var _ = pass.thenRunAsync(this::tellServers, channel.eventLoop());
   }

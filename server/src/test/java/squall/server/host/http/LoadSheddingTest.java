@@ -328,6 +328,25 @@ class LoadSheddingTest {
     }
   }
 
+  @Test
+  void orOfACallerThatNeverMadeACall() throws IOException {
+    try (EchoServer small = new EchoServer(1);
+        FrameClient idle = new FrameClient(small, CLIENT_PROTOCOL, USER)) {
+      idle.flush();
+      await().until(() -> small.connections() == 1);
+
+      // An idle connection is closed anyway, but only after 45 s.
+      await()
+          .atMost(Duration.ofSeconds(40))
+          .until(
+              () -> {
+                try (FrameClient user = new FrameClient(small, CLIENT_PROTOCOL, USER)) {
+                  return user.call(JobsGrpc.getGetJobMethod(), READ).status().isOk();
+                }
+              });
+    }
+  }
+
   private FrameClient caller() throws IOException {
     return new FrameClient(server, CLIENT_PROTOCOL, USER);
   }
