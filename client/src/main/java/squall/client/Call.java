@@ -423,7 +423,7 @@ final class Call<Q, R> {
     }
 
     private void rateServer() {
-      if (server.asksToBeAvoided()) {
+      if (server.isToBeLeft()) {
         caller.servers().demote(server);
       } else if (silences > 0) {
         caller.servers().promote(server);

@@ -21,6 +21,8 @@ final class Server {
 
   private static final long IN_USE_NANOS = Duration.ofMillis(1_500).toNanos();
 
+  private static final long BETWEEN_LEAVINGS_NANOS = Duration.ofMinutes(1).toNanos();
+
   private final ServerUrl url;
   private final Channels channels;
   private final EventLoop thread;
@@ -31,6 +33,7 @@ final class Server {
   private String secret = "";
   private long answers;
   private long answeredNanos = System.nanoTime();
+  private long leftNanos = System.nanoTime() - BETWEEN_LEAVINGS_NANOS;
 
   Server(
       ServerUrl url,
@@ -98,6 +101,17 @@ final class Server {
       return UNCONNECTED;
     }
     return System.nanoTime() - answeredNanos < IN_USE_NANOS ? IN_USE : UNHEARD;
+  }
+
+  /**
+   * Whether to do as it asks, now that it has answered. A client that is back so soon has found the
+   * others no better, and would otherwise try them all again for every call.
+   */
+  boolean isToBeLeft() {
+    long nowNanos = System.nanoTime();
+    boolean leaves = asksToBeAvoided() && nowNanos - leftNanos >= BETWEEN_LEAVINGS_NANOS;
+    leftNanos = leaves ? nowNanos : leftNanos;
+    return leaves;
   }
 
   boolean asksToBeAvoided() {
