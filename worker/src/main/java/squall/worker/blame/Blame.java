@@ -28,7 +28,7 @@ public final class Blame {
   /** How long a failure waits for others that would change what is done with it. */
   private static final long COMPANY_MS = 10_000;
 
-  /** By then its slot has another job, if any waits. */
+  /** By then its slot has its sweep's next job. A lone job's submitter may be watching. */
   private static final long NEXT_JOB_MS = 1_000;
 
   /**
@@ -350,8 +350,10 @@ public final class Blame {
   private boolean mayGetCompany(ProvisionalFailure failure, long nowMs) {
     boolean awaitsLaterJob =
         running.leases().stream().anyMatch(it -> it.isRunning() && failure.isVouchedForBy(it))
-            || open()
-                .anyMatch(it -> failure.isLike(it.lease) && nowMs - it.endedAtMs < NEXT_JOB_MS);
+            || (failure.lease.kind.isSweep()
+                && open()
+                    .anyMatch(
+                        it -> failure.isLike(it.lease) && nowMs - it.endedAtMs < NEXT_JOB_MS));
     return (awaitsLaterJob && !failure.lease.hasRetryLeft)
         || (nowMs - failure.endedAtMs < COMPANY_MS
             && (hasOthersLike(failure) || running.any(failure::isLike)));
