@@ -29,6 +29,7 @@ import squall.api.RenewRequest;
 import squall.api.RerunRequest;
 import squall.api.Selector;
 import squall.api.StageRowsRequest;
+import squall.api.SubmitRequest;
 import squall.api.SubmitSweepRequest;
 import squall.api.Verb;
 import squall.server.TestCluster;
@@ -218,16 +219,22 @@ final class UpdateTest {
   @Test
   @Tag("known-issue")
   void noYoungerJobOvertakesAfterAnUpdate() {
-    String moved = fleet.submit(job("q", 1), 1).getFirst();
-    cluster.advance(100);
-    String older = fleet.submit(job("q", 1).setMemoryMib(5), 1).getFirst();
-    cluster.advance(100);
-    fleet.submit(job("q", 1), 1);
-    update(id(moved), changes().putRequire("board", "new"));
+    // Age is exact only within a partition.
+    TestCluster one = new TestCluster(1, 1, 1, TestCluster.DEFAULTS);
+    List<String> ids = new ArrayList<>();
+    for (int memoryMib : List.of(0, 5, 0)) {
+      var request = SubmitRequest.newBuilder().addJobs(job("q", 1).setMemoryMib(memoryMib));
+      ids.add(one.call(one.front(0).jobs()::submit, request.build()).getIds(0));
+      one.advance(1_000);
+    }
+    var update = ActRequest.newBuilder().setVerb(Verb.VERB_UPDATE).setSelector(id(ids.get(0)));
+    one.call(one.front(0).jobs()::act, update.setChanges(changes().putRequire("a", "b")).build());
+    one.advance(1_000);
 
-    String first = acquire(1).getFirst().getJobId();
+    var pull = LeaseRequest.newBuilder().setWorker("w").setSlots(1).build();
+    String first = one.call(one.front(0).leases()::acquire, pull).getLeases(0).getJobId();
 
-    assertThatThrownBy(() -> assertThat(first).as("the first to start").isEqualTo(older))
+    assertThatThrownBy(() -> assertThat(first).as("the first to start").isEqualTo(ids.get(1)))
         .hasMessageContaining("the first to start");
   }
 
