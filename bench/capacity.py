@@ -16,6 +16,7 @@ from typing import Any
 from breakdown import breakdown
 from digest import digest
 from rehearsal import Rehearsal, rehearse
+from spells import spells
 
 ROOT = Path(__file__).resolve().parents[1]
 PARTS = ["release-day:1", "zone-squeeze:3", "short-jobs:2", "cores", "calls", "lifecycles"]
@@ -36,7 +37,7 @@ def capacity(scenario: str, scale: str, options: argparse.Namespace) -> Rows:
     run = run_at(scenario, scale, options)
     print(*digest(run), sep="\n", flush=True)
     if options.breakdown:
-        print(*breakdown(run), sep="\n", flush=True)
+        print(*breakdown(run), *spells(run), sep="\n", flush=True)
     report = run.report
     misses = [miss.partition(", ")[0] for miss in report["gatesMissed"]]
     if report["violations"]:

@@ -41,6 +41,7 @@ def column(run: Rehearsal, from_s: int, to_s: int) -> dict[str, float]:
         "I/O stall%": 100 * rate("I/O stall s"),
         "CPU stall%": 100 * rate("CPU stall s"),
         "steal%": 100 * rate("steal s"),
+        "servers' steal%": 100 * rate("servers' steal s"),
     }
 
 

@@ -10,9 +10,10 @@ import sys
 import tempfile
 import time
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
+from datetime import datetime
 from itertools import pairwise
 from pathlib import Path
 from threading import Event, Thread
@@ -20,7 +21,8 @@ from typing import Any, NamedTuple
 
 from stacks import agent_option, cpu_seconds, thread_kind
 
-PAUSE = re.compile(r"\[(\d+)ms\].* Pause .* (\d+)M->(\d+)M.* ([\d.]+)ms")
+PAUSE = re.compile(r"\[(\d+)ms\].* Pause (.*) (\d+)M->(\d+)M.* ([\d.]+)ms")
+LOGGED = re.compile(r"^(\d{4}-\S+Z) (.*)", re.MULTILINE)
 PROGRESS = re.compile(r" *(\d+):(\d\d)  \d.* ended(?:, ([\d,]+) refused)?")
 TICKS_PER_S = os.sysconf("SC_CLK_TCK")
 
@@ -32,6 +34,7 @@ Samples = dict[str, list[tuple[float, float]]]
 class Rehearsal:
     report: dict[str, Any]
     samples: Samples
+    logged: list[tuple[float, str]]
 
     def between(self, name: str, from_s: float, to_s: float) -> list[float]:
         return [value for at, value in self.samples.get(name, []) if from_s < at <= to_s]
@@ -54,6 +57,14 @@ class Rehearsal:
         return float(total / max(to_s - report["warmupS"], 1) / len(report["servers"]))
 
 
+def server_cores(folder: Path) -> set[int]:
+    cores: set[int] = set()
+    for log in folder.glob("gc-*.log"):
+        with suppress(OSError):
+            cores |= os.sched_getaffinity(int(log.stem[3:]))
+    return cores
+
+
 def machine_counters() -> dict[str, float]:
     def stalled_s(resource: str) -> float:
         some = Path("/proc/pressure", resource).read_text().splitlines()[0]
@@ -61,12 +72,13 @@ def machine_counters() -> dict[str, float]:
 
     memory = dict(line.split() for line in Path("/proc/vmstat").read_text().splitlines())
     loopback = Path("/proc/net/dev").read_text().partition("lo:")[2].split()
+    cores = [line.split() for line in Path("/proc/stat").read_text().splitlines() if "cpu" in line]
     return {
         "sent MB": int(loopback[0]) / 1e6,
         "packets": int(loopback[1]),
         "I/O stall s": stalled_s("io"),
         "CPU stall s": stalled_s("cpu"),
-        "steal s": int(Path("/proc/stat").read_text().split()[8]) / TICKS_PER_S,
+        **{f"steal s/{core[0]}": int(core[8]) / TICKS_PER_S for core in cores},
         "written MB": int(memory["pgpgout"]) * 1024 / 1e6,
     }
 
@@ -98,6 +110,8 @@ def watch_counters(folder: Path, samples: Samples, done: Event) -> None:
         counters, threads = machine_counters(), server_threads(folder)
         second: dict[str, float] = defaultdict(float)
         second.update({name: total - last_counters[name] for name, total in counters.items()})
+        second["steal s"] = second["steal s/cpu"]
+        second["servers' steal s"] = sum(second[f"steal s/cpu{it}"] for it in server_cores(folder))
         live = set()
         for thread, totals in threads.items():
             before = last_threads.get(thread, (0, 0, 0))
@@ -125,10 +139,18 @@ def probe_disk(folder: Path, samples: Samples, done: Event) -> None:
 
 
 def read_gc_log(text: str, samples: Samples) -> None:
-    pauses = [[float(field) for field in pause] for pause in PAUSE.findall(text)]
-    for (_, _, left, _), (at_ms, grown, _, pause_ms) in pairwise(pauses):
-        samples["pause ms"].append((at_ms / 1000, pause_ms))
-        samples["garbage MB"].append((at_ms / 1000, (grown - left) * 2**20 / 1e6))
+    for (*_, left, _), (at_ms, kind, grown, _, pause_ms) in pairwise(PAUSE.findall(text)):
+        at = int(at_ms) / 1000
+        samples["pause ms"].append((at, float(pause_ms)))
+        samples["garbage MB"].append((at, (int(grown) - int(left)) * 2**20 / 1e6))
+        if "(Mixed)" in kind:
+            samples["mixed pause ms"].append((at, float(pause_ms)))
+
+
+def read_server_logs(folder: Path) -> Iterator[tuple[float, str]]:
+    for log in folder.rglob("server-*.log"):
+        for at, line in LOGGED.findall(log.read_text()):
+            yield datetime.fromisoformat(at).timestamp(), f"{log.stem}: {line}"
 
 
 def read_profile(file: Path, samples: Samples) -> None:
@@ -183,5 +205,6 @@ def rehearse(
         for file in folder.glob("stacks-*.txt"):
             read_profile(file, samples)
         report = json.loads((folder / "report.json").read_text())
+        logged = sorted((at - start, line) for at, line in read_server_logs(folder))
     timed = {name: [(at - start, value) for at, value in each] for name, each in samples.items()}
-    return Rehearsal(report, {**timed, "refused": refused})
+    return Rehearsal(report, {**timed, "refused": refused}, logged)
