@@ -39,6 +39,9 @@ adds 5 ms to calls that already take over 25. Short jobs never get the longest b
 
 A long beat throughout would nearly double the median, so it was not taken. Its bad cold start may have been the host's doing, and was not traced.
 
+With the beat that follows entries, but before the wake-ups were held back, one short run at x2 on a quiet host kept its worst p99 at 91 ms. We did not record which beat it used.
+Past capacity, at x0.4 on servers of one core and with both changes, all jobs were accepted in the end and no healthy lease was lost. That too is one run.
+
 ## Wrong guesses
 
 - That waking the callers' loops once would be the large part. Not reading the sockets at each answer saved as much as all the rest.
