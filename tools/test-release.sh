@@ -62,5 +62,8 @@ sweep=$(printf 'word\none\ntwo\n' | "${small[0]}" submit --each - -- echo '{word
 for format in jsonl csv junit; do
   [[ $("${small[0]}" results "$sweep" --format "$format") == *two* ]]
 done
+# Each gets as far as a refusal, so the archives have what signing in needs. The server is no provider.
+[[ $("${full[0]}" sso set --issuer "$SQUALL_SERVERS" --client c --issuer-ca-file cluster/ca.pem 2>&1 || true) == *"code 404"* ]]
+[[ $(SQUALL_LOGINS=$dir "${small[0]}" login --ca-file cluster/ca.pem 2>&1 || true) == *"has no provider"* ]]
 [[ $("${small[0]}" server 2>&1 || true) == *"Use the full archive"* ]]
 echo "The release archives work."

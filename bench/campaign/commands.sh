@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Times commands on a new cluster, three times each or as RUNS says, JVM start included.
-# Usage: commands.sh PORT JOBS waiting|ended|compared|batches|watchers [--tls]
+# Usage: commands.sh PORT JOBS waiting|ended|exported|compared|batches|watchers [--tls]
 # shellcheck source=bench/campaign/common.sh
 source "$(dirname "$0")/common.sh" "$1"
 count=$2 part=$3
@@ -88,6 +88,24 @@ ended() {
   timed export export "$sweep" --out "$scratch/record.jsonl.gz"
 }
 
+# The commands that read a whole table or a whole export.
+exported() {
+  local sweep machines record=$scratch/record.jsonl.gz
+  write_cases
+  sweep=$(squall submit --each "$scratch/cases.csv" "${job[@]}" 2>/dev/null)
+  program Machines 6 2000 &
+  machines=$!
+  squall wait "$sweep" 2>/dev/null || true
+  kill $machines
+  squall export "$sweep" --out "$record" 2>/dev/null
+  timed 'status --from' status --from "$record"
+  timed 'status --from --with-reruns' status --from "$record" --with-reruns
+  timed 'failures --from' failures --from "$record"
+  timed 'submit --each' submit --each "$scratch/cases.csv" "${job[@]}"
+  timed 'submit --like a sweep' submit --each "$scratch/cases.csv" --like "$sweep" "${job[@]}"
+  timed 'submit --like an export' submit --each "$scratch/cases.csv" --like "$record" "${job[@]}"
+}
+
 # Two nights of the same rows in opposite orders, so that other tests fail.
 compared() {
   local old new machines
@@ -137,6 +155,6 @@ watchers() {
 made=()
 start_cluster "$@"
 case $part in
-  waiting | ended | compared | batches | watchers) $part ;;
+  waiting | ended | exported | compared | batches | watchers) $part ;;
   *) echo "No such part: $part" >&2 && exit 2 ;;
 esac

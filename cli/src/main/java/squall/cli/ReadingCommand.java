@@ -38,6 +38,10 @@ public abstract class ReadingCommand extends ClientCommand {
     return given.one();
   }
 
+  protected ExportedJobs open(Path file, Selector asked) throws IOException {
+    return ExportedJobs.read(file, asked);
+  }
+
   protected final boolean readsAnExport() {
     return export != null;
   }
@@ -52,7 +56,7 @@ public abstract class ReadingCommand extends ClientCommand {
     if (export == null) {
       return super.call();
     }
-    try (ExportedJobs jobs = ExportedJobs.read(export, reruns.apply(selection.oneOrAll()))) {
+    try (ExportedJobs jobs = open(export, reruns.apply(selection.oneOrAll()))) {
       if (jobs.unfinished() > 0) {
         terminal.warn(
             "%s had not ended when the export was made, %s."

@@ -23,6 +23,8 @@ import squall.api.CompleteRequest;
 import squall.api.Lease;
 import squall.api.LeaseRequest;
 import squall.api.LeasesGrpc;
+import squall.cli.exports.ExportedJobs;
+import squall.cli.select.Selectors;
 import squall.cli.testing.Launcher;
 import squall.cli.testing.TestCluster;
 import squall.client.SquallClient;
@@ -160,6 +162,26 @@ class FromExportTest {
     }
     Path later = Files.writeString(dir.resolve("later"), text.replaceFirst(":3,", ":4,"));
     assertRefused(later, "status", "is an export of format 4");
+  }
+
+  @Test
+  void aSummaryStandsInOnlyForTheJobsThatWereWrittenWithIt() throws IOException {
+    for (Path file : List.of(export, export(sweep, "plain.jsonl"), export("", "all.jsonl"))) {
+      String id = file.equals(export) ? "" : sweep;
+      try (ExportedJobs jobs = ExportedJobs.readForStatus(file, Selectors.of(id))) {
+        assertThat(jobs.count(Selectors.of(sweep)).getTotal()).as("jobs that it read").isZero();
+      }
+      assertThat(from(file, "status --json " + sweep).ok()).isEqualTo(ok("status --json " + sweep));
+    }
+    String text = Files.readString(export(sweep, "plain.jsonl"));
+    Path edited =
+        Files.writeString(dir.resolve("edited"), text.replaceFirst("STATE_FAILED", "STATE_QUEUED"));
+    assertThat(from(edited, "status").err()).contains("1 job had not ended");
+
+    String held = ok("submit --queue waits --array 1-5 -- true");
+    Path early = export(held + " --allow-unfinished", "early.jsonl.gz");
+    ok("cancel " + held);
+    assertThat(from(early, "status").err()).contains("5 jobs had not ended");
   }
 
   @Test

@@ -5,6 +5,7 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
 import io.grpc.Status;
 import java.io.IOException;
+import java.util.Set;
 import squall.api.Attempt;
 import squall.api.FailureBeforeCancel;
 import squall.api.Job;
@@ -80,6 +81,25 @@ public record ListedJob(
   public Job parse() {
     try {
       return Job.parseFrom(bytes);
+    } catch (IOException e) {
+      throw damaged(e);
+    }
+  }
+
+  /** With only the fields of these numbers, which spares the time that the others take. */
+  Job parse(Set<Integer> fields) {
+    byte[] kept = bytes.toByteArray();
+    int size = 0;
+    try {
+      CodedInputStream in = CodedInputStream.newInstance(kept);
+      for (int start = 0, tag; (tag = in.readTag()) != 0; start = in.getTotalBytesRead()) {
+        in.skipField(tag);
+        if (fields.contains(WireFormat.getTagFieldNumber(tag))) {
+          System.arraycopy(kept, start, kept, size, in.getTotalBytesRead() - start);
+          size += in.getTotalBytesRead() - start;
+        }
+      }
+      return Job.parser().parseFrom(kept, 0, size);
     } catch (IOException e) {
       throw damaged(e);
     }

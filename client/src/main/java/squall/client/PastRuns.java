@@ -3,13 +3,15 @@ package squall.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Iterables;
-import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.FieldDescriptor;
 import io.grpc.Status;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import squall.api.Attempt;
@@ -17,6 +19,7 @@ import squall.api.Columns;
 import squall.api.Durations;
 import squall.api.Job;
 import squall.api.Outcome;
+import squall.api.Result;
 import squall.api.RunTime;
 import squall.api.Selector;
 
@@ -30,7 +33,16 @@ public final class PastRuns {
 
   private static final long TIME_MASK = (1L << TIME_BITS) - 1;
 
+  private static final int BUCKET_BITS = 18;
+
   private static final String INDEX = "index";
+
+  private static final Set<Integer> JOB_FIELDS =
+      Set.of(
+          Job.INDEX_FIELD_NUMBER,
+          Job.RESULT_FIELD_NUMBER,
+          Job.PARAMS_FIELD_NUMBER,
+          Job.ATTEMPTS_FIELD_NUMBER);
 
   private final List<String> columns;
   private final boolean chosen;
@@ -38,6 +50,12 @@ public final class PastRuns {
   private List<String> match;
   private final LongStream.Builder added = LongStream.builder();
   private final long[] entries;
+
+  /**
+   * Where each bucket of entries begins. A search of them all would miss the cache at each step.
+   */
+  private final int[] starts = new int[(1 << BUCKET_BITS) + 1];
+
   private final int[] places;
   private boolean anyEnded;
 
@@ -56,6 +74,8 @@ public final class PastRuns {
     match.forEach(this::place);
     jobs.accept(this::add);
     entries = added.build().sorted().toArray();
+    Arrays.stream(entries).forEach(entry -> starts[bucketOf(entry) + 1]++);
+    Arrays.setAll(starts, bucket -> bucket == 0 ? 0 : starts[bucket] + starts[bucket - 1]);
     places = this.match.stream().mapToInt(this::place).toArray();
     if (entries.length == 0 && anyEnded) {
       throw new IllegalArgumentException(
@@ -70,10 +90,24 @@ public final class PastRuns {
     return new PastRuns(each -> list(client, sweep, each), columns, match);
   }
 
+  /** Whether it needs a field of a job, or of any message within one. */
+  public static boolean reads(FieldDescriptor field) {
+    Descriptor type = field.getContainingType();
+    return type.equals(Job.getDescriptor())
+        ? JOB_FIELDS.contains(field.getNumber())
+        : !type.equals(Result.getDescriptor());
+  }
+
   /** The longest run time of the jobs that agree with a row, to within 1%, or 0 if none does. */
   public long estimateMs(List<String> row) {
-    long hash = hash(Arrays.stream(places).mapToObj(row::get).toList());
-    int last = -Arrays.binarySearch(entries, hash | TIME_MASK) - 2;
+    List<String> values = new ArrayList<>(places.length);
+    for (int place : places) {
+      values.add(row.get(place));
+    }
+    long hash = hash(values);
+    int bucket = bucketOf(hash);
+    int last =
+        -Arrays.binarySearch(entries, starts[bucket], starts[bucket + 1], hash | TIME_MASK) - 2;
     return last < 0 || (entries[last] & ~TIME_MASK) != hash
         ? 0
         : (long) Float.intBitsToFloat((int) entries[last] << TIME_BITS);
@@ -81,7 +115,9 @@ public final class PastRuns {
 
   private static void list(SquallClient client, String sweep, Consumer<Job> each) {
     List<String> reruns = client.sweep(sweep).getRerunsList();
-    client.list(Selector.newBuilder().setId(sweep).build()).forEach(each);
+    client
+        .download(Selector.newBuilder().setId(sweep).build())
+        .forEach(job -> each.accept(job.parse(JOB_FIELDS)));
     for (String rerun : reruns) {
       try {
         list(client, rerun, each);
@@ -141,9 +177,14 @@ public final class PastRuns {
     return Math.min(longestMs, Durations.LONGEST.toMillis());
   }
 
+  /** In the order of the entries, which are signed. */
+  private static int bucketOf(long entry) {
+    return (int) ((entry ^ Long.MIN_VALUE) >>> (Long.SIZE - BUCKET_BITS));
+  }
+
+  /** No value holds a zero byte. */
   private static long hash(List<String> values) {
-    Hasher hasher = Hashing.murmur3_128().newHasher();
-    values.forEach(value -> hasher.putInt(value.length()).putString(value, UTF_8));
-    return hasher.hash().asLong() & ~TIME_MASK;
+    byte[] joined = String.join("\0", values).getBytes(UTF_8);
+    return Hashing.farmHashFingerprint64().hashBytes(joined).asLong() & ~TIME_MASK;
   }
 }

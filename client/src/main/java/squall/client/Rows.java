@@ -8,6 +8,8 @@ import com.google.common.collect.FluentIterable;
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.WireFormat;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -45,7 +47,10 @@ public final class Rows implements Closeable {
   private final List<String> columns;
   private final Hasher digest = Hashing.sha256().newHasher();
   private final List<Extent> spilled = new ArrayList<>();
-  private StageRowsRequest.Builder last = StageRowsRequest.newBuilder();
+
+  /** The newest chunk, as a serialized request. Each row is serialized only once. */
+  private ByteBuffer last = ByteBuffer.allocate(1 << 10);
+
   private int lastBytes;
   private int count;
   private @Nullable FileChannel file;
@@ -89,27 +94,40 @@ public final class Rows implements Closeable {
     if (sealed != null) {
       throw new IllegalStateException("These rows have been submitted, and cannot change.");
     }
-    Row row = Row.newBuilder().addAllValues(values).build();
-    check(row);
+    int size = 0;
+    for (String value : values) {
+      size += CodedOutputStream.computeStringSize(Row.VALUES_FIELD_NUMBER, value);
+    }
+    check(values.size(), size);
     if (lastBytes >= CHUNK_BYTES && count % Limits.ROWS_IN_PAGE == 0) {
       spill();
     }
-    byte[] bytes = row.toByteArray();
-    digest.putInt(bytes.length).putBytes(bytes);
-    last.addRows(row);
-    lastBytes += Math.max(LEAST_ROW_BYTES, bytes.length);
+    int needed =
+        CodedOutputStream.computeUInt32Size(StageRowsRequest.ROWS_FIELD_NUMBER, size) + size;
+    if (last.remaining() < needed) {
+      last = ByteBuffer.allocate(2 * (last.capacity() + needed)).put(last.flip());
+    }
+    CodedOutputStream out = CodedOutputStream.newInstance(last.array(), last.position(), needed);
+    out.writeTag(StageRowsRequest.ROWS_FIELD_NUMBER, WireFormat.WIRETYPE_LENGTH_DELIMITED);
+    out.writeUInt32NoTag(size);
+    for (String value : values) {
+      out.writeString(Row.VALUES_FIELD_NUMBER, value);
+    }
+    last.position(last.position() + needed);
+    digest.putInt(size).putBytes(last.array(), last.position() - size, size);
+    lastBytes += Math.max(LEAST_ROW_BYTES, size);
     count++;
   }
 
-  private void check(Row row) {
-    if (row.getValuesCount() != columns.size()) {
+  private void check(int values, int bytes) {
+    if (values != columns.size()) {
       throw new IllegalArgumentException(
-          "The row has %d values for %d columns.".formatted(row.getValuesCount(), columns.size()));
+          "The row has %d values for %d columns.".formatted(values, columns.size()));
     }
-    if (row.getSerializedSize() > Limits.ROW_BYTES) {
+    if (bytes > Limits.ROW_BYTES) {
       throw new IllegalArgumentException(
           "The row takes %,d bytes, and the limit is %,d. Let the job fetch large inputs."
-              .formatted(row.getSerializedSize(), Limits.ROW_BYTES));
+              .formatted(bytes, Limits.ROW_BYTES));
     }
     if (count == Limits.JOBS_IN_SWEEP) {
       throw new IllegalArgumentException(
@@ -122,12 +140,12 @@ public final class Rows implements Closeable {
       file =
           FileChannel.open(Files.createTempFile("squall-", ".rows"), READ, WRITE, DELETE_ON_CLOSE);
     }
-    ByteBuffer bytes = ByteBuffer.wrap(last.build().toByteArray());
+    ByteBuffer bytes = last.flip();
     spilled.add(new Extent(file.position(), bytes.remaining()));
     while (bytes.hasRemaining()) {
       file.write(bytes);
     }
-    last = StageRowsRequest.newBuilder().setOffset(count);
+    last.clear().put(StageRowsRequest.newBuilder().setOffset(count).build().toByteArray());
     lastBytes = 0;
   }
 
@@ -199,7 +217,7 @@ public final class Rows implements Closeable {
 
   private StageRowsRequest read(int number) throws IOException {
     if (file == null || number == spilled.size()) {
-      return last.build();
+      return StageRowsRequest.parser().parseFrom(last.array(), 0, last.position());
     }
     Extent extent = spilled.get(number);
     ByteBuffer bytes = ByteBuffer.allocate(extent.length());

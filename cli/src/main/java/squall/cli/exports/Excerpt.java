@@ -19,11 +19,14 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
+import squall.api.Counts;
 import squall.api.Ids;
 import squall.api.Job;
 import squall.api.JobCounts;
@@ -37,6 +40,7 @@ import squall.cli.output.Text;
 import squall.cli.select.Selectors;
 import squall.core.filter.Conditions;
 import squall.core.filter.Fold;
+import squall.core.filter.Scopes;
 import squall.core.model.BatchIds;
 import squall.core.proto.Scope;
 
@@ -52,7 +56,7 @@ final class Excerpt implements ExportFile.Visitor {
   private final Map<String, ImmutableLongArray.Builder> places = new HashMap<>();
 
   private final Map<String, long[]> sortedPlaces = new HashMap<>();
-  private final Map<String, RoaringBitmap> indexesBySweep = new HashMap<>();
+  private final Map<String, StateIndex> statesBySweep = new HashMap<>();
   private final Multiset<String> jobsBySweep = HashMultiset.create();
   private final Multiset<String> cancelledBySweep = HashMultiset.create();
 
@@ -110,7 +114,7 @@ final class Excerpt implements ExportFile.Visitor {
       long place = (long) job.getIndex() << Integer.SIZE | spool.add(job);
       if (job.hasIndex() && !asked.getId().isEmpty()) {
         places.computeIfAbsent(sweep, _ -> ImmutableLongArray.builder()).add(place);
-        indexesBySweep.computeIfAbsent(sweep, _ -> new RoaringBitmap()).add(job.getIndex());
+        statesOf(sweep).add(job);
       }
       if (job.hasIndex()) {
         jobsBySweep.add(sweep);
@@ -213,13 +217,50 @@ final class Excerpt implements ExportFile.Visitor {
           .mapToObj(spool::get)
           .mapMulti((job, out) -> pick(List.of(job), conditions).forEach(out));
     }
+    RoaringBitmap indexes = contested(scope);
+    inAskedStates(scope).forEach(kind -> indexes.or(kind.indexes()));
+    return select(scope, indexes);
+  }
+
+  /** Gives each selected job's counts and index, in any order, and reads as few jobs as it can. */
+  void forEachState(Scope scope, ObjIntConsumer<Counts> visitor) {
+    Consumer<Job> byJob = job -> visitor.accept(JobCounts.of(job), job.getIndex());
+    if (!BatchIds.isSweep(scope.getBatch())
+        || Scopes.keys(scope).count() != Scopes.keys(Scopes.statesOnly(scope)).count()) {
+      select(scope).forEach(byJob);
+      return;
+    }
+    RoaringBitmap contested = contested(scope);
+    select(scope, contested).forEach(byJob);
+    Conditions conditions = new Conditions(scope.getFilter());
+    for (StateIndex.Kind kind : inAskedStates(scope)) {
+      conditions.narrow(RoaringBitmap.andNot(kind.indexes(), contested)).stream()
+          .forEach(index -> visitor.accept(kind.counts(), index));
+    }
+  }
+
+  /** The indexes at which another run than the sweep's own may stand. */
+  private RoaringBitmap contested(Scope scope) {
+    RoaringBitmap indexes = statesOf(BatchIds.sweepText(scope.getBatch())).repeated.clone();
+    scope.getRerunsList().forEach(rerun -> indexes.or(statesOf(BatchIds.sweepText(rerun)).all));
+    return indexes;
+  }
+
+  private List<StateIndex.Kind> inAskedStates(Scope scope) {
+    return statesOf(BatchIds.sweepText(scope.getBatch()))
+        .passing(new Conditions(Scopes.statesOnly(scope).getFilter()));
+  }
+
+  private StateIndex statesOf(String sweep) {
+    return statesBySweep.computeIfAbsent(sweep, _ -> new StateIndex());
+  }
+
+  private Stream<Job> select(Scope scope, RoaringBitmap indexes) {
     Conditions conditions = new Conditions(scope.getFilter());
     List<long[]> members =
         Stream.concat(Stream.of(scope.getBatch()), scope.getRerunsList().stream())
             .map(batch -> sortedPlaces.computeIfAbsent(BatchIds.sweepText(batch), this::sort))
             .toList();
-    RoaringBitmap indexes = new RoaringBitmap();
-    indexesBySweep.values().forEach(indexes::or);
     return Streams.stream(conditions.narrow(indexes))
         .mapMulti((index, out) -> pick(runsAt(index, members), conditions).forEach(out));
   }

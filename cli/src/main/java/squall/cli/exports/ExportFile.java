@@ -104,6 +104,20 @@ public final class ExportFile {
     }
   }
 
+  /** Gives only the lines before the first job, of a file that its {@link Summary} vouches for. */
+  static void readHead(Path file, Visitor visitor) throws IOException {
+    ExportFile export = new ExportFile(file, visitor);
+    try (var bytes = new PushbackInputStream(Files.newInputStream(file));
+        JsonParser json = export.parsers.createParser(unpacked(bytes))) {
+      ExportLines lines = new ExportLines(json, export.wanted);
+      for (Line line = lines.next();
+          line != null && !(line instanceof OfJob);
+          line = lines.next()) {
+        export.visit(line);
+      }
+    }
+  }
+
   private void readAll(Blocks blocks) throws IOException {
     Queue<CompletableFuture<Parsed>> parsing = new ArrayDeque<>();
     for (byte[] block = blocks.next(); block.length > 0; block = blocks.next()) {
@@ -131,7 +145,7 @@ public final class ExportFile {
 
   private Parsed parse(byte[] block) {
     List<Line> lines = new ArrayList<>();
-    try (JsonParser json = parsers.createParser(block)) {
+    try (JsonParser json = parsers.createParser(block, 0, BlankFields.cutFrom(block))) {
       ExportLines all = new ExportLines(json, wanted);
       for (Line line = all.next(); line != null; line = all.next()) {
         lines.add(line);

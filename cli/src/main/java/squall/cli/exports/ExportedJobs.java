@@ -54,7 +54,32 @@ public final class ExportedJobs implements JobSource, Closeable {
     return read(file, asked, _ -> true);
   }
 
-  /** The same, but its messages keep only some fields. */
+  /**
+   * For a caller who, if a whole sweep is meant, asks only for {@link #sweep}. That answer does not
+   * depend on the jobs once all have ended, so the file's summary may stand in for them.
+   */
+  public static ExportedJobs readForStatus(Path file, Selector asked) throws IOException {
+    boolean mayBeWhole =
+        asked.equals(Selector.getDefaultInstance()) || Selectors.isWholeSweep(asked);
+    if (!mayBeWhole || !Summary.vouchesFor(file)) {
+      return read(file, asked);
+    }
+    try (Spool none = new Spool()) {
+      Excerpt head = new Excerpt(asked, none, _ -> true);
+      ExportFile.readHead(file, head);
+      Sweep line = head.findSweep(head.asked().getId());
+      if (line == null
+          || !Selectors.isWholeSweep(head.asked())
+          || !JobStates.allEnded(JobStates.counts(line))) {
+        return read(file, asked);
+      }
+      ExportedJobs jobs = new ExportedJobs(file, none, head);
+      var _ = jobs.scope(head.asked());
+      return jobs;
+    }
+  }
+
+  /** As {@link #read(Path, Selector)}, but its messages keep only some fields. */
   public static ExportedJobs read(Path file, Selector asked, Predicate<FieldDescriptor> fields)
       throws IOException {
     Spool spool = new Spool();
@@ -141,7 +166,7 @@ public final class ExportedJobs implements JobSource, Closeable {
     if (selector.getWithReruns()) {
       sum.setReruns(scope.getRerunsCount());
     }
-    excerpt.select(scope).forEach(job -> JobCounts.add(sum, JobCounts.of(job)));
+    excerpt.forEachState(scope, (counts, _) -> JobCounts.add(sum, counts));
     return sum.build();
   }
 
@@ -254,7 +279,7 @@ public final class ExportedJobs implements JobSource, Closeable {
     @Override
     public CompletableFuture<RoaringBitmap> indexes(Scope scope) {
       RoaringBitmap indexes = new RoaringBitmap();
-      excerpt.select(scope).forEach(job -> indexes.add(job.getIndex()));
+      excerpt.forEachState(scope, (_, index) -> indexes.add(index));
       return completedFuture(indexes);
     }
   }

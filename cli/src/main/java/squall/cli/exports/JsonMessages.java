@@ -23,6 +23,8 @@ import squall.cli.output.ProtoJson;
  * Protobuf's own parser cannot take its input from a stream of many messages.
  */
 final class JsonMessages {
+  static final String FAILED_AFTER = "failedAfter";
+
   private static final SerializedString NO_NAME = new SerializedString("");
 
   private final JsonParser json;
@@ -78,7 +80,7 @@ final class JsonMessages {
       readMap(message, field.descriptor());
     } else {
       expect(json.isExpectedStartArrayToken(), "a list");
-      metFailedAfter = metFailedAfter || field.name().getValue().equals("failedAfter");
+      metFailedAfter = metFailedAfter || field.name().getValue().equals(FAILED_AFTER);
       while (json.nextToken() != JsonToken.END_ARRAY) {
         message.addRepeatedField(field.descriptor(), value(message, field));
       }

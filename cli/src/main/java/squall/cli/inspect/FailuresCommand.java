@@ -1,5 +1,8 @@
 package squall.cli.inspect;
 
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Set;
 import java.util.StringJoiner;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -16,6 +19,7 @@ import squall.cli.ExitCode;
 import squall.cli.JsonOption;
 import squall.cli.ReadingCommand;
 import squall.cli.Terminal;
+import squall.cli.exports.ExportedJobs;
 import squall.cli.output.JobText;
 import squall.cli.output.Text;
 import squall.cli.select.JobSource;
@@ -34,6 +38,10 @@ import squall.client.JobStates;
       "  squall failures $sweep --pattern 'assert (\\w+)'"
     })
 final class FailuresCommand extends ReadingCommand {
+  /** What no cause is made of, and so need not be read from an export. */
+  private static final Set<String> NOT_NEEDED =
+      Set.of("command", "env", "submittedBy", "submittedMs", "cpuMs", "peakMemoryMib");
+
   @Option(
       names = "--limit",
       paramLabel = "N",
@@ -59,6 +67,11 @@ final class FailuresCommand extends ReadingCommand {
 
   FailuresCommand(Terminal terminal) {
     super(terminal);
+  }
+
+  @Override
+  protected ExportedJobs open(Path file, Selector asked) throws IOException {
+    return ExportedJobs.read(file, asked, field -> !NOT_NEEDED.contains(field.getJsonName()));
   }
 
   @Override

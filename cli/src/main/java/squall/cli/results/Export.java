@@ -17,6 +17,9 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
+import java.util.zip.Checksum;
 import org.jspecify.annotations.Nullable;
 import squall.api.Action;
 import squall.api.AdminGrpc;
@@ -35,6 +38,7 @@ import squall.api.Selector;
 import squall.api.Sweep;
 import squall.cli.CliException;
 import squall.cli.exports.ExportFile;
+import squall.cli.exports.Summary;
 import squall.cli.output.ProtoJson;
 import squall.cli.select.ListedFiles;
 import squall.cli.select.Selectors;
@@ -52,7 +56,10 @@ final class Export {
   private final SquallClient client;
   private final JobWriter out;
   private final Set<String> digestsWritten = new HashSet<>();
-  private final Set<String> sweepsWritten = new HashSet<>();
+
+  /** For each sweep that was written: its total, less its jobs that were. */
+  private final Map<String, Integer> jobsLacking = new HashMap<>();
+
   private long jobs;
   private long unfinished;
 
@@ -78,14 +85,15 @@ final class Export {
       boolean compressed)
       throws IOException {
     Layout layout = new JsonLayout("{\"job\":", "}");
-    try (JobWriter out = new JobWriter(layout, to, compressed)) {
+    Checksum written = new CRC32C();
+    try (JobWriter out = new JobWriter(layout, new CheckedOutputStream(to, written), compressed)) {
       out.completeFiles(new ListedFiles(client, onGap)::complete);
       out.complete(new CaseFetches(client::casesAsync, Supplier::get, onGap));
-      return new Export(client, out).write(selector);
+      return new Export(client, out).write(selector, written);
     }
   }
 
-  private Totals write(Selector selector) {
+  private Totals write(Selector selector, Checksum written) throws IOException {
     line("export", json -> header(json, selector));
     if (Ids.isSweep(selector.getId())) {
       for (Sweep sweep : family(selector.getId())) {
@@ -104,8 +112,10 @@ final class Export {
       }
       writeActions(selector.toBuilder().clearWhere().clearWhereNot().build());
     }
-    line("end", this::totals);
-    return new Totals(jobs, Math.max(unfinished, unfinishedInAnyState), sweepsWritten);
+    out.flush();
+    boolean whole = jobsLacking.values().stream().allMatch(lacking -> lacking == 0);
+    line("end", json -> Summary.write(json, jobs, unfinished, whole, written.getValue()));
+    return new Totals(jobs, Math.max(unfinished, unfinishedInAnyState), jobsLacking.keySet());
   }
 
   /** A sweep and all that descend from it, each after its parent, and otherwise oldest first. */
@@ -138,11 +148,6 @@ final class Export {
   private String clusterId() {
     var request = ClusterStatusRequest.getDefaultInstance();
     return client.call(AdminGrpc.getGetClusterMethod(), request).getClusterId();
-  }
-
-  private void totals(JsonGenerator json) throws IOException {
-    json.writeNumberField("jobs", jobs);
-    json.writeNumberField("unfinished", unfinished);
   }
 
   /** Of a queue or the cluster. Each sweep is there whole, or not at all if it came later. */
@@ -197,7 +202,7 @@ final class Export {
 
   private void writeSweep(Sweep sweep) {
     line("sweep", sweep);
-    sweepsWritten.add(sweep.getId());
+    jobsLacking.put(sweep.getId(), sweep.getTotal());
   }
 
   private void writeJobs(Selector selector) {
@@ -210,6 +215,9 @@ final class Export {
     writeFilesOnce(job);
     out.write(job);
     jobs++;
+    if (job.isOfASweep()) {
+      jobsLacking.merge(Ids.sweepOf(job.id()), -1, Integer::sum);
+    }
     unfinished += job.hasEnded() ? 0 : 1;
   }
 

@@ -146,7 +146,10 @@ final class OddRows {
   }
 
   private static boolean isRule(List<String> cells) {
-    return cells.stream().allMatch(cell -> RULE.matcher(cell).matches());
+    // It is asked of every row, and nearly all begin with a word.
+    String first = cells.getFirst();
+    return (first.isEmpty() || !Character.isLetterOrDigit(first.charAt(0)))
+        && cells.stream().allMatch(cell -> RULE.matcher(cell).matches());
   }
 
   private boolean startsWithWordsAboveNumbers() {

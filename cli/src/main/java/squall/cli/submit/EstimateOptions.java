@@ -1,5 +1,6 @@
 package squall.cli.submit;
 
+import com.google.protobuf.Descriptors.FieldDescriptor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -98,7 +99,19 @@ final class EstimateOptions {
 
   private static void readExport(Path file, Consumer<Job> each) {
     try {
-      ExportFile.read(file, each::accept);
+      ExportFile.read(
+          file,
+          new ExportFile.Visitor() {
+            @Override
+            public boolean wants(FieldDescriptor field) {
+              return PastRuns.reads(field);
+            }
+
+            @Override
+            public void job(Job job) {
+              each.accept(job);
+            }
+          });
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,5 +1,7 @@
 package squall.cli.watch;
 
+import java.io.IOException;
+import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -15,6 +17,7 @@ import squall.cli.JsonOption;
 import squall.cli.Quantities;
 import squall.cli.ReadingCommand;
 import squall.cli.Terminal;
+import squall.cli.exports.ExportedJobs;
 import squall.cli.output.JobText;
 import squall.cli.output.ProtoJson;
 import squall.cli.select.JobSource;
@@ -49,6 +52,11 @@ final class StatusCommand extends ReadingCommand {
   @Override
   protected Selector choose(Selection given) {
     return given.oneOrAll();
+  }
+
+  @Override
+  protected ExportedJobs open(Path file, Selector asked) throws IOException {
+    return ExportedJobs.readForStatus(file, asked);
   }
 
   @Override

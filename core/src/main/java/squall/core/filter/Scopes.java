@@ -109,6 +109,19 @@ public final class Scopes {
     return scope.toBuilder().setFilter(filter).build();
   }
 
+  /** The same, with no conditions but those on states. */
+  public static Scope statesOnly(Scope scope) {
+    Filter all = scope.getFilter();
+    Filter.Builder filter = Filter.newBuilder();
+    if (all.containsWhere(STATE)) {
+      filter.putWhere(STATE, all.getWhereOrThrow(STATE));
+    }
+    all.getWhereNotList().stream()
+        .filter(not -> not.getKey().equals(STATE))
+        .forEach(filter::addWhereNot);
+    return scope.toBuilder().setFilter(filter).build();
+  }
+
   /** The same, but at these indexes instead. */
   public static Scope at(Scope scope, String indexes) {
     return scope.toBuilder().setFilter(scope.getFilter().toBuilder().setIndexes(indexes)).build();
