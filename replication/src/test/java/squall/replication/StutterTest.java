@@ -94,6 +94,19 @@ class StutterTest {
     assertThat(tries).isEqualTo(3);
   }
 
+  @Test
+  void itStaysAwayThoughTheOthersGrowALittleLateToo() {
+    SimCluster cluster = calm(3);
+    Box starved = cluster.leader(0);
+    starved.host.setCrowding(_ -> 20);
+    cluster.world.runFor(5_000);
+
+    cluster.others(starved).forEach(box -> box.host.setCrowding(_ -> 5));
+    cluster.world.runFor(30_000);
+
+    assertThat(starved.node().stutters()).isTrue();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {3, 9})
   void anOverloadOfAllMovesNoLeaderThoughItIsUneven(int servers) {

@@ -52,7 +52,8 @@ final class Stutters {
     wasLate = late;
     if (confirmed && forMs == 0) {
       probation.begin(nowMs, Probation.LONGEST_MS);
-    } else if (confirmed) {
+    } else if (forMs > 0 && isFarLater(ownMicros, othersMicros / 2)) {
+      // It takes less to stay away than to go, or a server near the line would come and go.
       probation.restart(nowMs);
     }
     boolean goesOn = forMs > 0 && !probation.isOver(nowMs) && rest.size() >= roster.majority();
