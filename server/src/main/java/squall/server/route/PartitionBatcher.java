@@ -46,12 +46,6 @@ final class PartitionBatcher {
   /** With this much waiting, an entry is worth sending at once. */
   private static final int WORTHWHILE_BYTES = 512 << 10;
 
-  /**
-   * Saves of long jobs take the callers' next beat once they are this many bytes. On the fleet's
-   * beat all links' would reach the disks at once, and each submission would wait behind them.
-   */
-  private static final int HEAVY_BYTES = 40 << 10;
-
   private final int partition;
   private final Cluster cluster;
   private final Loop loop;
@@ -131,9 +125,6 @@ final class PartitionBatcher {
     } else if (line.openRun(now) instanceof ReportRun run) {
       run.add(report, listener, reportId);
       line.grown();
-      if (isHeavy(line)) {
-        plan(line, now);
-      }
     } else {
       ReportRun run = new ReportRun(line.traffic, buffers, line.lastBytes());
       run.add(report, listener, reportId);
@@ -236,20 +227,15 @@ final class PartitionBatcher {
     if (!line.canSend() || inFlight.size() >= beat.entriesInFlight(distanceMs)) {
       return;
     }
-    Traffic pace = isHeavy(line) ? Traffic.SUBMISSIONS : line.traffic;
     long dueMs =
         line.bytes() >= WORTHWHILE_BYTES
             ? now
-            : beat.nextFor(pace, lastSentMs, timetable.arrivalMs(now));
+            : beat.nextFor(line.traffic, lastSentMs, timetable.arrivalMs(now));
     long atMs = Math.max(dueMs, pausedUntilMs);
     if (atMs < sendAtMs) {
       sendAtMs = atMs;
       timetable.at(atMs, () -> ship(atMs));
     }
-  }
-
-  private boolean isHeavy(Waitlist line) {
-    return line.traffic == Traffic.CHECKPOINTS && line.bytes() >= HEAVY_BYTES && !beat.jobsAreShort();
   }
 
   private void planAll() {
