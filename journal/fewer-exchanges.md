@@ -40,10 +40,26 @@ so a slow spell of one second put far more saves over the gate of 6 s. We had co
 
 A worker whose renewals ride now holds a save for 4.4 s. By arithmetic that leaves 15 to 20% fewer exchanges, not 20 to 25%. The table above is of the first form.
 
+The margin is still thin. Short runs on an idle machine then had a p99 of 6,015 ms at x2.5 of `zone-squeeze-short.toml`, and 6,051 ms at x2 of `release-day-short.toml`: both just **miss the gate.**
+A dead server's workers wait 4 s before they move, which makes most of their saves late, and that weighs four or five times as much in a short run as in a whole one.
+
 ## Censuses
 
 Counting the fleet, and the machines that could run a failed job, walked all sessions two or three times in one task. At 24,000 machines that held up the front's loop for about 25 ms of each second, in tasks of up to 18 ms.
 Submissions of several jobs pass that loop. Each census is now one walk, in slices of 2,000 (`SessionWalk`). That was not timed by itself.
+
+## Spreading the checkpoints over the beats
+
+All links send their checkpoints on the fleet's beat of 50 ms. At x2.5 that can put 12 MB on the disk at once, and submissions wait behind it. Commit 2644524e sends a link's checkpoints on the callers' next beat once they are 40 KiB.
+One run each of `zone-squeeze-short.toml` at x2.5, on an idle machine:
+
+| | On the fleet's beat | Spread |
+|---|---|---|
+| A submission's median; p99; worst window's p99, ms | 10; 58; 91 | 9; 50; 68 |
+| A server's CPU% with three alive; with two | 210; 236 | 219; 251 |
+| The checkpoints' p99, ms | 6,015 | 5,955 |
+
+It buys a shorter tail with 5% more CPU. It was reverted because it has had no whole run, and none past capacity, where CPU matters more. It is the next thing to try if that scenario misses by its tail.
 
 ## What is left, against the floor
 

@@ -34,4 +34,9 @@ Three servers with different options in one cluster, on shared cores of a crowde
 | *Another run:* as it was | 41 | 2,261 | 0.86 |
 | As built, on two servers | 11; 10 | 832; 676 | 0.18; 0.13 |
 
+On an idle machine whose memory had all been touched, `-Xms5g -Xmx5g -XX:+AlwaysPreTouch` cut the pauses of `zone-squeeze-short.toml` at x2.5 from 148 to 91, and the longest from 59 to 29 ms.
+That was one run each, and the host took twice as much from the first. The form that was built has not been timed by itself there.
+
+Without concurrent refinement, one server of two saved 0.02 core, and was paused half as long again. So it stays on, [as before](stalls-under-load.md).
+
 **The price** is memory. A busy server's old garbage now grows to 45% of its heap before the first marking. On a host whose memory is all present, as it is once a machine has been busy, only the rarer pauses are gained.
