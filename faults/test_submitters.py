@@ -2,6 +2,7 @@
 
 import os
 
+from faults.verdicts import KnownIssue
 from faults.workers import WorkerTest
 
 
@@ -35,6 +36,13 @@ class SubmittersTest(WorkerTest):
         self.assertIn("saved\n", [self.output(f"{sweep}:{index}") for index in (1, 2)])
 
     def test_make_builds_the_sources_of_an_input_again(self) -> None:
+        self.check_make("--cwd={build}", "make")
+
+    @KnownIssue("kept-times-mislead-make", "make tests the sources that it was given")
+    def test_so_it_does_in_a_folder_that_the_job_finds_by_itself(self) -> None:
+        self.check_make("--", "make", "-C", "{build}")
+
+    def check_make(self, *words: str) -> None:
         self.one.squall("store", "set", f"file://{self.host.new_folder('store')}")
         self.worker()
         build = self.host.new_folder("build")
@@ -46,7 +54,7 @@ class SubmittersTest(WorkerTest):
         def tested(text: str) -> str:
             source.write_text(text)
             os.utime(source, (1_700_000_000, 1_700_000_000))
-            return self.verdict(f"--input=source={source}", f"--cwd={build}", "make")
+            return self.verdict(f"--input=source={source}", *(w.format(build=build) for w in words))
 
         self.assertEqual(tested("true"), "succeeded")
         self.assertEqual(tested("false"), "failed", "make tests the sources that it was given")

@@ -23,7 +23,7 @@ has a copy to itself. The cache keeps those copies, so the next job only dates o
 | A copy for every job | The plain sweep, with a large simulator and nothing to build, would need its disk and page cache once for each slot |
 
 **What is left.** A job with none of those three options shares its inputs, which keep their times. If it reaches a folder of the machine by its own means, and builds there, Squall cannot know.
-That is in the limits. A shipped file that is no newer than some shared input keeps its time too, or a stale build that is shipped beside an input's sources would look current.
+A copy for every job would mend that too, at the cost above, so it is a known issue and not a limit. A shipped file that is no newer than some shared input keeps its time too, or a stale build that is shipped beside an input's sources would look current.
 
 **Cost.** Such jobs need room for each input once for each of them that runs at the same time, and start about 11 ms later. A tool that keeps only whole seconds, such as plain `tar`, no longer sees the order of the files.
 A shipped build now looks newer than sources that are already on the worker. A shipped report that is copied with its time is no longer old, so the worker now knows it by its size and time.

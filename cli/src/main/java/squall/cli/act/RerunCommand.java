@@ -37,7 +37,7 @@ import squall.client.SquallClient;
     description = {
       "Make a new sweep of a sweep's failed jobs, and print its ID.",
       "The jobs keep their indexes, and the old results stay. --state picks other jobs than the"
-          + " failed ones. They have the original's settings, after any update of all of it."
+          + " failed ones. Each has its original's settings, with the updates that selected it."
     },
     footer = {
       "  squall rerun $sweep --wait",

@@ -17,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.ActRequest;
 import squall.api.CompleteRequest;
+import squall.api.GetSweepRequest;
 import squall.api.JobChanges;
 import squall.api.JobRequest;
 import squall.api.JobSpec;
@@ -60,6 +61,11 @@ final class UpdateTest {
   private List<Lease> acquire(int slots) {
     var request = LeaseRequest.newBuilder().setWorker("w").setSlots(slots).build();
     return cluster.call(cluster.front(0).leases()::acquire, request).getLeasesList();
+  }
+
+  private long latestFinishMs(String sweep) {
+    var request = GetSweepRequest.newBuilder().setId(sweep).setDetail(true).build();
+    return cluster.call(cluster.front(0).jobs()::getSweep, request).getForecast().getLatestMs();
   }
 
   private void fail(Lease lease) {
@@ -236,6 +242,31 @@ final class UpdateTest {
 
     assertThatThrownBy(() -> assertThat(first).as("the first to start").isEqualTo(ids.get(1)))
         .hasMessageContaining("the first to start");
+  }
+
+  @Test
+  @Tag("known-issue")
+  void theForecastKnowsOfALongerTimeoutForSomeJobs() {
+    String sweep = fleet.sweep(job("q", 1).setTimeoutMs(25_000), 40);
+    List<Lease> leases = new ArrayList<>();
+    while (leases.size() < 40) {
+      leases.addAll(acquire(40));
+    }
+    for (Lease lease : leases.subList(0, 12)) {
+      cluster.advance(1_500);
+      fail(lease);
+    }
+    update(id(sweep).setIndexes("2-40"), changes().setTimeoutMs(FOR_EVER_MS));
+    cluster.advance(2_000);
+    long afterSomeMs = latestFinishMs(sweep);
+
+    update(id(sweep), changes().setTimeoutMs(FOR_EVER_MS));
+    cluster.advance(2_000);
+    long afterAllMs = latestFinishMs(sweep);
+
+    assertThat(afterSomeMs).isPositive();
+    assertThatThrownBy(() -> assertThat(afterAllMs - afterSomeMs).as("gap").isLessThan(20_000))
+        .hasMessageContaining("gap");
   }
 
   @Test
