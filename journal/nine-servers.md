@@ -97,3 +97,101 @@ Nine small servers on one crowded machine showed only the crowding: at x0.15 the
 
 1. One short run at x3.25, with each server's threads, pauses and stacks recorded: what holds calls up as the first wave of jobs ends, after a zone goes, and beside a rebuild?
 2. Two whole runs: do `release-day.toml` and `release-day-zone.toml` meet every gate at x3.25 now? If not, what does a trivial program get from the same hosts in the same windows?
+
+### The answer: still no
+
+Every run is here, in order. Together they took 130 core-hours. Runs 9 to 11 shared their VMs, which we chose by a trial of 10 s: nine of 13 for the servers, and six of ten for the callers. The choice did not last.
+Zones were 2 to 3 ms apart. Run 8 lost its zone at 150 s and ended at 330, and recorded stacks. Runs 10 and 11 were built just before their commits were rebased.
+
+| Run | Goodput | Healthy leases lost | Requeue, s | Submit p50; median of 2 s p99s; worst window, ms | Jobs; reads refused | First job p99, s | Checkpoint p99, s |
+|---|---|---|---|---|---|---|---|
+| 8. Zone, short, about 6734708c | **96.7%** | 0 | 43.2 | 59; 369; **31,199** | **16,819; 539,892** | **1.7** | **26.7** |
+| 9. Zone, dd78ea29 | **98.499%** | 0 | 41.2 | 75; 303; **82,047** | **2,981; 341,120** | **1.2** | **10.1** |
+| 10. `release-day`, 57d3797a | 99.32% | 0 | 37.9 | 58; 256; **889** | **8,419; 212,192** | **1.06** | **11.6** |
+| 11. Zone, 8183dff9 | **97.9%** | **25**, in the warm-up | **59.995** | 122; 531; **21,311** | **148,134; 2,816,779** | **2.5** | **42.6** |
+
+No promise broke, but run 11's longest requeue came within 5 ms of that. We traced neither it nor the 25 leases, which are one machine's worth. The longest submission and the reads' p99 missed in every run.
+
+**These figures are worse than the first round's.** The hosts were worse too, and no old build ran beside the new, so we cannot say how much is ours. But the first cause below is new since then, and ours.
+
+### What the hosts allowed
+
+`bench/host_floor.py` ran beside each run. It passes a request to a front, a leader and two followers, and syncs it. It chooses its hosts at random, and shares their cores and links with Squall's load.
+
+| From 90 s to the fault | Run 8 | Run 9 | Run 10 | Run 11 |
+|---|---|---|---|---|
+| Cores taken from a server of 8: mean; worst server | 0.8; 1.8 | 1.2; 2.4 | 1.3; 4.8 | 1.8; 4.9 |
+| From the worst callers' host, of 4 | 1.9 | 0.6 | 2.0 | 2.3 |
+| A timer's p99 lateness on the worst server, ms | 7 | 12 | 25 | 25 |
+| The trivial program before the load: p50; p99, ms | 9; 20 | 13; 33 | 13; 67 | 17; 57 |
+| Under the load: p50; median of 2 s p99s | 19; 45 | 31; 115 | 28; 196 | 48; 211 |
+| Squall's submissions: median of 2 s p99s | 156 | 198 | 157 | 305 |
+| The trivial program's windows over 100 ms, in the whole run | 6 of 24 | 39 of 51 | 51 of 51 | 48 of 51 |
+
+So on the hosts of runs 9 to 11, a program that does nothing else misses the gate. **That does not excuse run 8,** whose calm p99 was three times the trivial program's, though there that had only one caller, on a quiet host. Nor does it excuse waits of seconds.
+In run 10 one server lacked five cores throughout. Squall [kept its leaders and callers away from it](stuttering-server.md), and so did better than the trivial program.
+
+### Where the time goes
+
+This is run 10. Calls are counted after the warm-up.
+
+| | 50% | 90% | Slowest 1% | Last | Limit | Why the last were last |
+|---|---|---|---|---|---|---|
+| Cold start: slots filled | 26 s | 40 s | 44 s | 46 s | 2 s | Waiting for cores, with 130,000 handshakes and cold code. Some callers found no connection for 40 s |
+| A submission | 58 ms | 151 ms | 673 ms | 18.7 s | 13 ms | A fault: the dead server shared partitions with the starved one |
+| A read | 43 ms | 107 ms | 306 ms | 6.1 s | About 6 ms | The same |
+| A checkpoint | 3.0 s | 6.3 s | 11.6 s | 72 s | 13 ms | A save waits for its machine's others, by design. We did not trace the last |
+| A new machine's first job | 0.2 s | 0.6 s | 1.06 s | 10 s | 0.3 s if far | Not traced |
+| 490,000 orphans queued again | 29 s | 31 s | 34 s | 38 s | 30 s | Waiting for the lease to end |
+| Six replicas rebuilt, from 90 s after the death | 86 s | | | 135 s | About 40 s | Three at a time, at half speed |
+| The cores of all servers, steady | 24 | | | | 4.2 | |
+
+A submission's limit is the trivial program's median on those hosts while idle, and a read's is two round trips. A far machine needs four round trips. A rebuild's is two rounds of about 20 s, as they took once run 8's load had ended.
+The others are [those of three servers](where-the-time-goes.md), scaled.
+
+| One server, in cores of 8 | Cold, to 30 s | 90 to 300 s | Storm, 310 to 360 s | 400 to 600 s |
+|---|---|---|---|---|
+| Computing: replicas; the front | 0.61; 0.21 | 0.70; 0.30 | 0.72; 0.30 | 0.77; 0.32 |
+| Collecting; compiling | 0.10; 0.88 | 0.07; 0.03 | 0.12; 0.09 | 0.11; 0.03 |
+| Sockets and their parsing: callers; workers; peers | 0.59; 0.57; 0.26 | 0.50; 0.28; 0.37 | 0.59; 0.36; 0.30 | 0.55; 0.29; 0.34 |
+| Disk: the log; RocksDB's threads | 0.12; 0.02 | 0.18; 0.14 | 0.12; 0.10 | 0.14; 0.29 |
+| The whole process | 3.6 | 2.7 | 2.9 | 3.0 |
+| The rest of the VM, mostly its network's tunnel | 1.3 | 1.4 | 1.3 | 1.3 |
+| Taken by the host | 0.9 | 1.3 | 1.4 | 1.5 |
+| Threads in line for a core | 6.0 | 3.2 | 4.1 | 4.1 |
+| Written; sent to peers, MB/s | 24; 20 | 61; 48 | 52; 45 | 76; 57 |
+
+**The servers mostly wait.** Their threads stand in line for longer than they run, though over two cores are idle. By our count a submission changes threads about 20 times, and the trivial program's request 8.
+
+### What the runs showed
+
+| Seen | Cause | Now |
+|---|---|---|
+| Most servers were at their 18,976 connections before any fault. With a zone gone, submissions took 2 to 4 s while the servers were calm | Callers now learn the leaders, and so each held a connection to most servers. Then they took each other's places | From 85% of the limit, only busy connections are told who leads what. A worker takes a quiet caller's place first |
+| Over 1% of submissions waited 85 s in run 9, and 40 s in run 10's cold start | A connection that never carried a call could not be evicted for up to 90 s. We infer this from the code and the length of the spells | It makes way like any unused one. Run 11 had no such spell |
+| Run 8 collapsed at 280 s | A slow server judged the others' room by its own workers. As some left, it sent the rest to servers that were full | It remembers how many it had |
+| Verdicts of "slow" spread, to three servers at once | A slow server sent 14,000 workers away in 3 s | 250 a second. Four were still slow at once in run 11 |
+| Failed calls took a second or more long after a zone had gone | A client's next server was often a dead one. One that came back to an avoided server left it again after each call. Both are from reading | It turns to a server that leads, and leaves an avoided one once a minute at most. Only the Java client does so |
+| Half-idle servers refused reads | One slow round of the loops narrowed the reads' window. That too is from reading | [It takes a second of slow rounds](refusing-reads.md#slow-entries-are-not-always-overload). Reads were still refused |
+| **The stall at 70 to 82 s** | **Most likely the rig's.** Reads took 5.9 s in run 8 while every server's lateness was under 10 ms. Two callers' hosts lost half their cores just then, as their new heaps first filled | Callers use their memory before the start. The worst read p99 of those seconds was then 503, 194 and 773 ms |
+
+None of these was measured by itself. We had blamed that stall on the first wave of jobs, and then on recompiling, but the servers' compilers took only 0.2 of a core.
+
+### What stands in the way
+
+- **Connections.** With a zone gone, six servers have 114,000 places for up to 107,000 machines and callers. Any disturbance makes callers open second connections, and most servers were full for most of that time. The scenario needs more open files, or more servers.
+- **With a replica dead, the other two are both needed.** If one of those is starved, its partitions crawl, and standing aside does not help. In run 10 the starved server won two of the dead one's elections, and calls took 12 s.
+- **One stalled partition gets reads refused for all,** we believe, since a server's `Load` is the mean time of all partitions' entries.
+- **After a zone went, the p99 never came under 100 ms.** It had not been there before, either. In run 9 it was back near its earlier level after 12 s.
+
+### What breaks first at 400,000 machines
+
+This is on paper. That fleet is x10, about three times what ran.
+
+| In order | At x10 | What it needs |
+|---|---|---|
+| Open files | 430,000 connections. At 20,000 files, 85% full and with a zone gone, that is 40 servers | The limit that `deploy/` sets, of 262,144 |
+| Partitions, whose number is fixed | With 18, the busiest replica loop goes from about 30% of a core to over 90% | Found the cluster with 54 |
+| Cores | About 75, which six survivors of 8 cores lack | 27 servers, to stay as idle as now |
+| Messages | Every front sends to every partition on each beat. With 27 and 54 that is nine times the pairs for three times the load, so shipments are a third as full | Longer beats, or callers that all go to the leaders, which costs connections |
+| Rebuilds | Three at a time, at one to two minutes each. A zone's 54 replicas take 20 to 35 minutes | A limit for each server, and not for the cluster |

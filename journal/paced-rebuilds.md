@@ -27,3 +27,14 @@ The VM's host also took more cores in those last seconds, so the 500 ms is not a
 | The time that the front's entries take, as the signal | Not built. It is a mean over all partitions, it includes distance, and a majority hides one server's trouble from it |
 | Down to a quarter of the rate | Built, and run at x3.25 with a zone gone. The VMs were always a little late, so the first three copies took 46, 92 and 115 s. Meanwhile the p99 was 250 to 340 ms, against 145 to 210 before. We could show no gain for that risk |
 | Down to half | Kept |
+
+## How long a partition is a copy short
+
+A rebuild begins 90 s after the server fell silent, and three run at once. At x3.25, on VMs that were late enough to halve the rate throughout:
+
+| Lost | A copy took | The last was whole after |
+|---|---|---|
+| One server, with 6 replicas | 50 to 86 s | 225 s |
+| A zone, with 18 | 67 to 188 s | Not within the run. After 300 s five were whole, and four in another run |
+
+**No gain in the p99 was shown.** In the first of those runs it was 250 to 580 ms beside the rebuilds, 290 to 620 in the minute before them, and 210 to 300 after. The hosts' noise hid whatever the pacing does.

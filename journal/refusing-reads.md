@@ -27,6 +27,8 @@ The first try renewed a ration only while the queue had never been empty. It was
 On nine machines whose entries took 300 ms, reads took 3.4 s while the servers were half idle: their window falls as the square of an entry's time, just when each needs its place for longer.
 So while a server's own loops are quick, up to 6,000 reads a second on a loop keep the room that they have been using. This is tested on simulated time only.
 
+"Quick" first meant that the latest round had taken under 20 ms. On [noisy VMs](nine-servers.md#what-the-runs-showed) the front's loop alone is often held up for longer, so it now means any round of the last second.
+
 ## A stuck loop
 
 When one signal of load replaced credit, four cases of `LoadSheddingTest` got another workload, and a stuck loop could swallow 512 reads where it had taken 128.

@@ -45,7 +45,7 @@ That design saw only round trips over 400 ms. It missed 5% loss, a server short 
 | 200 ms to one peer only | 5.7 | 6.2 | 8.7 | 29 | 18 | 18.2 |
 | One core, shared with nine busy loops | **Never** | Never | Never | **161** | 92 | |
 
-The last row is a miss. Its probes probably stay under 50 ms, while a call takes more hops. Where all three servers were starved as well, 5% loss and a slow pair were not named at all, as the rule intends.
+The last row was a miss, until servers [measured their own waits](stuttering-server.md). Its probes probably stay under 50 ms, while a call takes more hops. Where all three servers were starved as well, 5% loss and a slow pair were not named at all, as the rule intends.
 Until the verdict, calls still suffer: up to 4.3 s with a quota, and 8.2 s on the narrow link.
 
 ### What failed
