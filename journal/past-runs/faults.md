@@ -2,6 +2,34 @@
 
 Checks of the promises on earlier versions, as they were written at the time. [Testing](../../docs/testing.md#results) has the newest results.
 
+## Misses up to b773b762
+
+- **The audit's `rolling-restart`, seed 8801, on 752973f9.** One client got a true broken pipe from the server that was stopping, and then one from each of the three
+  that were sound. No other client did. Python leaves the first error in OpenSSL's queue for that thread, and reports it again for other connections (CPython's issue 148594).
+  A script with no Squall in it does the same on Python 3.11.17 with OpenSSL 3.6.5. Our first guess, that idle connections had been closed, was wrong: they had been used 4 s before.
+  The audit is unchanged, so it can raise this alarm again.
+- **1,776 results "changed" in the first upgrade from 0.5.0.** The checker hashed each result's whole JSON, which has more fields after the upgrade. States, outputs and exit codes were
+  compared apart, and were right. A second upgrade, with empty fields left out of the hash, showed no change.
+- **One lost attempt at a healthy worker, in the second upgrade.** The job was submitted 0.7 s before its worker's server was killed. It takes no time to run, yet its first attempt
+  gave no result, and the second passed 32 s later. The job kept no record of its starts, so we cannot prove that the grant never arrived.
+- **A run of 500 seeds on b773b762** was stopped by its time limit before it gave a count. The first 40 were run again, and only those are counted.
+
+The checker of followers and reads saw each of ten breaches that we planted in one of its records.
+
+## Between 0.5.0 and regions
+
+These are of 19ded2e7, unless a row says otherwise. They ran once each on a busy machine of 32 cores. A model that wrote none of the product ran and judged
+the recorded calls, with TLS in all runs but one.
+
+| Check | Result |
+|---|---|
+| 22,447 recorded calls to four servers, under 3 faults of servers | All 76 checks held |
+| 11,939 recorded calls that mixed `requeue`, `fail`, `update`, `--silence`, `exec` and cancels, under 17 faults of servers and workers | Every job ended with the right verdict. **One job that was sent elsewhere went back to its machine,** which has since been mended |
+| 374,495 recorded calls in nine runs on slightly earlier commits, under 90 faults of servers | No job was lost, and no verdict was wrong. One job never ended after `update --require`, which is mended. **One run held 75 of 76 checks:** nine jobs with over 20 attempts had a gap in their lists, which the API allows and the audit does not |
+| 126 seeds of the simulation, and over 3,000 on earlier commits | Three failed, each for a mistake in the checker that has been corrected |
+
+No run had power cuts. The scripts that show earlier bugs were not run as a whole, and nothing has run against Amazon S3 or a live cloud.
+
 ## Version 0.5.0
 
 These are of f05b9d56, on a busy machine of 32 cores. **They were not repeated after the last fixes of 0.5.0.**
