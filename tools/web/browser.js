@@ -59,6 +59,8 @@ export function browse(cluster) {
 /** @param {string} [path] Where to go then, such as a sweep's ID. */
 export async function signIn(path, as = token) {
   await page.goto(`/#token=${as}`);
+  // A page that is already open hears of a new address later, and must take the token from it first.
+  await page.waitForURL((url) => !url.hash.startsWith("#token="));
   if (path) {
     await page.goto(`/#/${path}`);
   }
