@@ -158,3 +158,75 @@ What stands in the way:
 - **A cold server compiles for 30 s,** on more than a quarter of its cores.
 
 The campaign was not run again, as the servers did not limit it.
+
+## What begins a slow spell
+
+The spell at 450 s above was not traced, and we guessed at the old generation, a compaction or a saved image. So `--breakdown` now prints the slowest spells second by second. Two whole runs answered:
+
+| Run | Spell | Worst submit p99 of 2 s | What came with it |
+|---|---|---|---|
+| f004cbb3 at x1.25, which missed both p99s, with 129 and 101 ms | 100 s and 186 s | 126 and 140 ms | The host took 7 to 10 of the 32 cores. No long pause, slow sync or line in a log |
+| | 322 to 330 s | 142 ms | The storm, while the host took 1 to 3 cores, and the compiler 20 to 30% of one |
+| | About 515 s | 102 ms | A mixed collection, and a pause of 44 ms. No steal |
+| 7be821f0 before its rebase, at x1.5, which missed eight gates | None until 400 s, but for the failover | 27 ms with three servers, 42 with two | No steal |
+| | From about 410 s, and again from 480 s on | 0.9 to 4.5 s; reads 6.1 s | The host took 5 to 12 cores, of which 0.7 to 2.4 were the two servers' |
+
+**Most spells were the host's.** The guesses were wrong but for one pause. The servers do amplify a theft, though. In the last minute of the second run, flushes to workers took 46% of a core against 10% early on,
+those to callers 24 against 9, and the collector 23 against 6. Part of that is the dead server's share. On loopback a sender also pays for waking the receiver, which we believe costs more when the host is busy.
+In the calm between the two spells the p99 came back to about 100 ms. That run refused 415,277 reads and 516 jobs, and broke no promise.
+
+**The first run on a new VM is handicapped.** The host backs each page at its first use. Of three short runs at x1.5 on one VM, the first spent 28% of a core on the log and paused for 18 ms at the median.
+The next two, with fixed beats, spent 9 and 12%, and paused for 9 ms. So the first run of each group on this page may look worse than it is. We now write to 108 GiB of the VM's memory before the first run, and did so for the second run above.
+
+## Each later change by itself
+
+One run each, in turn, on one VM for each group. The short scenarios were stopped at 150 or 160 s.
+
+| Scenario | Variant | Submit p50; p99; worst 10 s, ms | A server's CPU% with 3; 2 alive | Stolen cores | Kept |
+|---|---|---|---|---|---|
+| `release-day-short` x1.5, db9025a5 | A callers' beat of 10 ms | 15; 71; 98 | 256; 314 | 0.1 | |
+| | 25 ms. Checkpoint p99 rose from 5.8 to 9.5 s | 28; 108; 114 | 227; 258 | 0.1, but more in the warm-up | [20 ms, while entries are slow](fewer-wake-ups.md) |
+| `zone-squeeze-short` x2.5, 7be821f0 before its rebase | A heap that grows. Longest pause 59 ms | 23; 419; 648 | 261; 266 | 2.4; 0.5 | |
+| | A heap of 5 GiB, touched at the start. Longest pause 31 ms | 18; 154; 201 | 245; 264 | 1.2; 0.5 | In another form: b70ff06b |
+| `zone-squeeze-short` x2.5, 3ee763f2 | | 10; 58; 91 | 210; 236 | 0 | |
+| | Heavy links' checkpoints leave early: 2644524e | 9; 50; 68 | 219; 251 | 0 | No |
+
+The pair on the heap differs in steal too, so only its pauses are evidence. The same scenario at f004cbb3 missed seven gates, with a worst p99 of 1,753 ms, but that was a first run, and the host took 3.5 cores.
+
+## With fewer look-ups, exchanges and wake-ups: f67e548f
+
+Three whole runs at x1.5 on one quiet VM: [two met every gate](../docs/performance.md#capacity). This table is of the second and worst, which had the profiler, and missed with a submit p99 of 112 ms in one window.
+The limits are counted as above. The rig used 3,489 s of CPU, so the host was about as fast as for the earlier tables. Those lacked the write to the VM's memory, which accounts for an unknown part of the gain.
+
+| x1.5, with 4c674949 in brackets | 50% | 90% | Slowest 1% | Last | Limit | Why the last were last |
+|---|---|---|---|---|---|---|
+| Cold start: slots filled, s | 20 (22) | 24 (26) | 24 (26) | 24 (28) | 5 | Waiting for cores, of which compiling took 106%. Submissions waited up to 20 s (24) |
+| Steady: a submission, ms | 12 (16) | 23 (33) | 42 (78) | 508 (927) | 1.3 | The failover. Next, a sync of 67 ms at 92 s |
+| Steady: a read, ms | 10 (14) | 20 (29) | 36 (66) | 493 (1,271) | 0.2 | The failover |
+| Steady: a checkpoint, s | 2.5 | 4.4 | 4.5 | 9.4 | 0.0013 | By design, a save waits to travel with its machine's others |
+| Storm: orphans queued again, s | 28 (28) | 30 (30) | 31 (31) | 35 (35) | 30 | Waiting for the lease to end |
+| Failover: the worst 2 s | | | 0.39 s (0.4) | | 0.3 s | Waiting for an election |
+| The cores of all servers, steady | 6.8 to 7.2 (8.4 to 9.0) | | | | 2.0 | |
+
+| One server, in % of a core | Cold, to 30 s | 90 to 150 s | 245 to 305 s | Storm, 2 servers | 540 to 600 s, 2 servers |
+|---|---|---|---|---|---|
+| Computing | 159 | 133 | 130 | 142 | 158 |
+| RocksDB; of that, the replicas' look-ups | 7; 5 | 21; 5 | 14; 4 | 40; 10 | 36; 11 |
+| Collecting; compiling | 11; 106 | 8; 5 | 8; 2 | 10; 7 | 12; 1 |
+| Sending: sockets; TLS | 23; 28 | 30; 13 | 30; 13 | 33; 13 | 35; 14 |
+| Disk calls | 5 | 10 | 7 | 9 | 8 |
+| Putting threads to sleep and waking them | 6 | 21 | 26 | 21 | 19 |
+| Idle, of 400 | 55 | 159 | 172 | 127 | 117 |
+| Threads in line for a core | 555 | 132 | 108 | 147 | 159 |
+| Turns on a core each second | 5,600 | 9,000 | 9,900 | 8,700 | 7,800 |
+| Submit p99 of the usual 2 s, ms | 538 | 29 | 23 | 34 | 39 |
+
+What stands in the way:
+
+- **Single spells decide the gates, and no longer the usual wait.** In run 2, the disk's syncs were slow for some seconds, with one of 67 ms. All three servers share that disk, so no majority could pass it by.
+- **The old generation is collected once in each run,** for about 25 s, somewhere between 460 and 515 s. Its pauses reach 26 to 29 ms. In run 3 the worst 2 s, at 144 ms, fell in the same 40 s. We did not trace them closer.
+- **A busy host probably still breaks it.** These runs had none.
+- **Servers use about 3.5 times the limit.** Over half is Java's own computing, whose largest part is `Partition.apply`, at 27 to 32% of a core. Flushes to workers and callers take 29 to 40%.
+- **A cold server is bound by its cores.** At x1 it used 3.1 to 3.9 of them after its first second. Three settings of the compiler, and more processes for the rig's callers, all left the longest wait at 15 to 16 s, against 13 to 14 without.
+
+The campaign was not run again, as the servers did not limit it.
