@@ -82,7 +82,12 @@ class SignInTest {
   }
 
   private Map<String, String> variables(String person) {
-    return Map.of("HOME", home.resolve(person).toString(), "SQUALL_RETRY_FOR", "2m");
+    // A command that has run in this JVM may still save a position while its home is being deleted.
+    Path state = Launcher.script().resolveSibling("state-of-" + person);
+    return Map.of(
+        "HOME", home.resolve(person).toString(),
+        "XDG_STATE_HOME", state.toString(),
+        "SQUALL_RETRY_FOR", "2m");
   }
 
   private Launcher.Result as(String person, String... words) {
