@@ -104,11 +104,11 @@ groups:
           action: Run `squall cluster status`, which names it. Give it a larger heap, or add servers.
 
       - alert: SquallConnectionsNearLimit
-        expr: squall_connections > 0.9 * squall_connections_limit
+        expr: squall_connections > 0.85 * squall_connections_limit
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} has over 90% of the connections that it allows."
+          summary: "{{ $labels.instance }} has over 85% of the connections that it allows."
           action: Raise the limit on open files, or add servers.
 
       - alert: SquallThreadSaturated

@@ -4,6 +4,7 @@ import dataclasses
 import os
 import tempfile
 import unittest
+from itertools import permutations
 from pathlib import Path
 from unittest import mock
 from unittest.mock import ANY
@@ -138,7 +139,10 @@ class FilesTest(unittest.TestCase):
         for number in range(200):
             self.write(f"in/many/{number}", os.urandom(number))
         spec = JobSpec(
-            shell("cp -R --preserve=timestamps in out"),
+            shell(
+                "cp -R --preserve=timestamps in out && "
+                f"cd in && find . -type f -exec stat -c '%n %.9Y' {{}} + > {self.dir}/times"
+            ),
             inputs={"in": self.dir / "in"},
             outputs=["out"],
         )
@@ -146,7 +150,15 @@ class FilesTest(unittest.TestCase):
         self.assertTrue(self.client.wait(job_id).all_succeeded)
 
         self.assertEqual(self.client.fetch(job_id, self.dir / "got"), 203)
-        self.assertEqual(tree(self.dir / "got/out"), tree(self.dir / "in"))
+        # An input's files are dated at the job's start, in their order. Outputs keep their times.
+        sent = tree(self.dir / "in")
+        lines = map(str.split, (self.dir / "times").read_text("utf-8").splitlines())
+        given = {path.removeprefix("./"): int(time.replace(".", "")) for path, time in lines}
+        dated = {path: (data, runs, given[path]) for path, (data, runs, _) in sent.items()}
+        self.assertEqual(tree(self.dir / "got/out"), dated)
+        for one, other in permutations(sent, 2):
+            if sent[one][2] < sent[other][2]:
+                self.assertLess(given[one], given[other], (one, other))
 
         job = self.client.job(job_id)
         assert job.result

@@ -120,6 +120,15 @@ class WithoutClusterTest(unittest.TestCase):
         rows = csv.DictReader(io.StringIO('test,note\nboot,"slow\nand loud"\n'), strict=True)
         self.assertEqual(1, len(list(_rows.checked(JOB, rows))))
 
+    def test_a_closed_quote_may_end_the_file(self) -> None:
+        for end in "", "\n", "\n\n":
+            file = io.StringIO(f'test,note\nboot,"slow\nand loud"{end}')
+            rows = csv.DictReader(file)
+            taken = list(_rows.checked(JOB, rows))
+            self.assertEqual(taken, [{"test": "boot", "note": "slow\nand loud"}])
+            self.assertEqual(rows.reader.line_num, len(file.getvalue().splitlines()))
+            self.assertFalse(file.closed)
+
     def test_the_first_test_of_a_list_is_not_taken_for_its_header(self) -> None:
         with self.assertRaisesRegex(ValueError, "header or its first job"):
             self.client.sweep(JOB, rows=csv.DictReader(io.StringIO("crc\nboot\n")))

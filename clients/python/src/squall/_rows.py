@@ -2,6 +2,7 @@
 
 import contextlib
 import csv
+import gc
 import hashlib
 import itertools
 import os
@@ -48,6 +49,29 @@ def checked(
             _header.check_list(job, files, lone_header)
 
 
+class _Lines:
+    """Comes between a reader and its file, to tell a closed quote from one that is left open.
+
+    A reader that is not strict gives the same value for both. But only for an open one does it
+    reach the end of the file before it gives the row.
+    """
+
+    def __init__(self, reader: "csv.DictReader[str]") -> None:
+        # A reader has no attribute for its file, but must show it to the garbage collector.
+        files = [it for it in gc.get_referents(reader.reader) if isinstance(it, Iterator)]
+        self.may_have_ended = len(files) != 1
+        if not self.may_have_ended:
+            lines = self._read(reader.reader.line_num, files[0])
+            reader.reader = csv.reader(lines, reader.reader.dialect)
+
+    def _read(self, already_read: int, file: Iterator[str]) -> Iterator[str]:
+        # A DictReader passes over empty lines, so these only keep its line numbers right.
+        yield from itertools.repeat("\n", already_read)
+        # Unlike the file itself, a chain is not closed with this generator.
+        yield from itertools.chain(file)
+        self.may_have_ended = True
+
+
 def _of_csv(reader: "csv.DictReader[str]", guard: Guard) -> Iterator[Row]:
     names = reader.fieldnames or []
     if len(set(names)) < len(names):
@@ -69,8 +93,10 @@ def _of_csv(reader: "csv.DictReader[str]", guard: Guard) -> Iterator[Row]:
                 )
 
     check_quotes(names, len(names) - 1)
-    row: Row = {}
+    source = _Lines(reader)
+    unclosed: Row = {}
     for row in reader:
+        unclosed = row if source.may_have_ended else {}
         check_quotes(row.values(), delimiters_in_row)
         if any("\r\n" in str(cell) for cell in row.values()):
             with guard():
@@ -82,8 +108,7 @@ def _of_csv(reader: "csv.DictReader[str]", guard: Guard) -> Iterator[Row]:
         if len(row) == 1 or "".join(map(str, row.values())).strip():
             yield row
     if not reader.reader.dialect.strict:
-        # It ends an open quote at the end of the file, and nothing shows that it did.
-        check_quotes([cell for cell in row.values() if cell is not None][-1:], 0)
+        check_quotes([cell for cell in unclosed.values() if cell is not None][-1:], 0)
 
 
 def spool(rows: Iterable[Row], file: IO[bytes], past: PastRuns | None = None) -> Json:

@@ -108,6 +108,30 @@ class CampaignTest {
   }
 
   @Test
+  void anUpdateOfEndedJobsSaysThatItIsForTheirReruns() {
+    String sweep = cluster.squall("submit", "--array=1-3", "--", "test", "{index}", "=", "1").ok();
+    String single = cluster.squall("submit", "--", "true").ok();
+    cluster.squall("wait", sweep);
+    cluster.squall("wait", single).ok();
+
+    assertThat(cluster.squall("update", sweep, "--state=failed", "--timeout=7m").ok())
+        .endsWith(": updated 2 ended jobs for a later rerun");
+    assertThat(cluster.squall("update", sweep + ":3", "--timeout=8m").ok())
+        .endsWith(": updated 1 ended job for a later rerun");
+    assertThat(cluster.squall("update", sweep, "--deadline=1h").ok())
+        .endsWith(": updated its deadline");
+    assertThat(cluster.squall("update", sweep, "--state=queued", "--timeout=9m").ok())
+        .endsWith(": updated 0 jobs");
+    assertThat(cluster.squall("update", single, "--timeout=9m").ok()).endsWith(": updated 0 jobs");
+
+    String rerun = cluster.squall("rerun", sweep).ok();
+    try (var client = cluster.connect()) {
+      assertThat(client.job(rerun + ":2").getSpec().getTimeoutMs()).isEqualTo(7 * 60_000);
+      assertThat(client.job(rerun + ":3").getSpec().getTimeoutMs()).isEqualTo(8 * 60_000);
+    }
+  }
+
+  @Test
   void statusCountsTheJobsWhoseBackgroundWorkWasKilled() {
     String script = "[ $SQUALL_INDEX = 1 ] && exit; sleep 600 &";
     String sweep = cluster.squall("submit", "--array=1-3", "--", "sh", "-c", script).ok();
@@ -341,6 +365,18 @@ class CampaignTest {
       assertThat(cluster.squall("delete", "--from=" + desk.resolve(id)).ok())
           .endsWith(id.equals(job) ? "deleted 1 job" : "deleted 4 jobs");
     }
+  }
+
+  /** Its command knew nothing of aborts, of touched results, or of what a cancel had left. */
+  @Test
+  void anExportByTheCommandOfTheLastReleaseDeletesNothing(@TempDir Path desk) throws IOException {
+    String job = cluster.squall("submit --wait -- true".split(" ")).ok();
+    Path file = desk.resolve("record.jsonl");
+    cluster.squall("export", job, "--out=" + file).ok();
+    Files.writeString(file, Files.readString(file).replaceAll("apiLevel\":\\d+", "apiLevel\":2"));
+
+    assertThat(cluster.squall("delete", "--from=" + file).err()).contains("older command");
+    assertThat(cluster.squall("status", job).ok()).contains("succeeded");
   }
 
   @Test

@@ -26,7 +26,8 @@ import squall.api.Durations;
  * <p>A slow server cannot be told from a frozen one, so a silent attempt is not abandoned: another
  * starts beside it at the next server, and the first answer wins. Keys make that harmless. No
  * server has two at once, since the second would only wait behind the first. A small call's first
- * copy follows as soon as its server has answered nothing for a moment.
+ * copy follows as soon as its server has answered nothing for a moment. Servers fail together, so a
+ * second follows if the first copy's server gives no sign of life.
  *
  * <p>A refusal says "not saved" only of its own attempt. It is the call's answer only if no other
  * attempt can take effect.
@@ -104,6 +105,8 @@ final class Call<Q, R> {
     open.add(attempt);
     if (hurried && open.size() == 1 && silences == 0) {
       after(Duration.ofNanos(attempt.patienceNanos), () -> checkEarly(attempt));
+    } else if (hurried && open.size() == 2 && silences == 1 && caller.servers().haveAnswered()) {
+      after(caller.servers().askForASign(attempt.server), () -> checkForASign(attempt));
     } else {
       after(Pace.QUICK.patience(), () -> checkOn(attempt));
     }
@@ -127,6 +130,17 @@ final class Call<Q, R> {
         noteSilence(attempt);
         retryAfter(Duration.ZERO);
       }
+    }
+  }
+
+  /** A server that is there is only waiting for a partition's leader, as any other would. */
+  private void checkForASign(Attempt attempt) {
+    if (attempt.server.wasHeardSince(attempt.startNanos)) {
+      after(Pace.QUICK.patience().minus(since(attempt.startNanos)), () -> checkOn(attempt));
+    } else {
+      noteSilence(attempt);
+      caller.servers().demote(attempt.server);
+      retryAfter(Duration.ZERO);
     }
   }
 

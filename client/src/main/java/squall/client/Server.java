@@ -103,6 +103,15 @@ final class Server {
     return System.nanoTime() - answeredNanos < IN_USE_NANOS ? IN_USE : UNHEARD;
   }
 
+  /** The same when it is asked only to say something. It may be in another region. */
+  Duration patienceForASign() {
+    return isConnected() ? IN_USE : UNCONNECTED;
+  }
+
+  boolean wasHeardSince(long nanos) {
+    return channel != null && channel.isConnected() && channel.heardNanos() - nanos >= 0;
+  }
+
   /**
    * Whether to do as it asks, now that it has answered. A client that is back so soon has found the
    * others no better, and would otherwise try them all again for every call.

@@ -3,6 +3,7 @@ package squall.client;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import io.netty.channel.EventLoop;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -118,6 +119,17 @@ final class Servers {
         .mapToLong(this::patienceNanos)
         .max()
         .orElse(0);
+  }
+
+  /** Until they have, a slow handshake is likelier to be this process's fault than theirs. */
+  boolean haveAnswered() {
+    return order.stream().anyMatch(server -> server.answers() > 0);
+  }
+
+  /** Has a server say something, and gives the time that it has for that. */
+  Duration askForASign(Server server) {
+    server.channel().greet();
+    return Duration.ofNanos(Math.max(server.patienceForASign().toNanos(), 2 * usualNanos));
   }
 
   void demote(Server server) {

@@ -331,6 +331,11 @@ public final class Partition {
     return overdue;
   }
 
+  /** About how many whole slices of leases will have run out by then. Only a leader may ask. */
+  public int slicesDueIn(int ms) {
+    return leases.slicesDueIn(ms);
+  }
+
   /** A check for its leader to propose, which lacks only a seed and the leader's name. */
   public StateCheck.Builder nextCheck() {
     return hashes.nextCheck();

@@ -1,12 +1,10 @@
 package squall.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -451,18 +449,16 @@ class GoneBackTest {
     assertServes("a");
   }
 
-  /** A refusal names the loss before the servers have noted it in their boot memory. */
+  /** No refusal may name the loss before the servers have noted it in their boot memory. */
   @Test
-  @Tag("known-issue")
   void evenIfTheOldOnesAreStoppedAtTheirFirstRefusal() {
     Disks disks = showOldDisksANote(0, 0);
     assertThat(cluster.query(box("a"), 0).toString()).contains("gone back in time");
     cluster.running().forEach(Box::kill);
 
     bootOn(disks.latest());
-    cluster.world.runFor(60_000);
 
-    assertThatThrownBy(() -> assertServes("a")).hasMessageContaining("no leader");
+    assertServes("a");
   }
 
   @Test

@@ -36,6 +36,7 @@ public final class FakePartition {
   private boolean releasesAtNextEntry;
   private int answersToLose;
   private long commitMs;
+  private long ownCommitMs = 1;
   private byte entryFormat = EntryLayout.FORMAT;
   private long orderMs;
   private long busyUntilMs;
@@ -106,6 +107,11 @@ public final class FakePartition {
   /** How long each entry of a server takes to commit. */
   public void setCommitMs(long commitMs) {
     this.commitMs = commitMs;
+  }
+
+  /** The same for its leader's roll calls and ticks. */
+  public void setOwnCommitMs(long ownCommitMs) {
+    this.ownCommitMs = ownCommitMs;
   }
 
   /** How long each order takes to apply, while later entries wait. */
@@ -244,7 +250,7 @@ public final class FakePartition {
       if (holdsOwnEntries) {
         heldEntries.add(commit);
       } else {
-        loop.schedule(1, commit);
+        loop.schedule(ownCommitMs, commit);
       }
     }
   }

@@ -28,13 +28,13 @@ final class JobDeadlines {
     this.stage = stage;
     this.submitter = submitter;
     this.patienceMs = patienceMs;
-    lookedMs = clockMs();
+    lookedMs = clockMs(stage);
     ofAllMs = lookedMs + patienceMs;
   }
 
   /** It is to be asked often. */
   boolean anyMissed() {
-    long nowMs = clockMs();
+    long nowMs = clockMs(stage);
     long limit = stage.setup().backlogLimit();
     if (limit == 0) {
       return nowMs > ofAllMs;
@@ -55,7 +55,7 @@ final class JobDeadlines {
     return nowMs > ofAllMs;
   }
 
-  private long clockMs() {
+  static long clockMs(Stage stage) {
     return stage.nowMs() - stage.audit().secondRuns().takenMs();
   }
 

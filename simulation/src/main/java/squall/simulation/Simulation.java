@@ -116,14 +116,14 @@ public final class Simulation {
   }
 
   private void await(String what, BooleanSupplier overdue, BooleanSupplier condition) {
-    long endedMs = stage.nowMs();
+    long endedMs = JobDeadlines.clockMs(stage);
     while (!condition.getAsBoolean()) {
-      if (overdue.getAsBoolean() || stage.nowMs() > endedMs + PATIENCE_MS) {
+      if (overdue.getAsBoolean() || JobDeadlines.clockMs(stage) > endedMs + PATIENCE_MS) {
         giveUp(what);
       }
       long ended = truth().ended();
       runFor(POLL_MS);
-      endedMs = truth().ended() > ended ? stage.nowMs() : endedMs;
+      endedMs = truth().ended() > ended ? JobDeadlines.clockMs(stage) : endedMs;
     }
   }
 

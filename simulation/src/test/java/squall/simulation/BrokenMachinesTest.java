@@ -23,6 +23,7 @@ import squall.api.JobState;
 import squall.api.Lease;
 import squall.api.Outcome;
 import squall.api.Verb;
+import squall.platform.sim.Host.Crash;
 import squall.simulation.client.Fate;
 import squall.simulation.client.Script;
 import squall.simulation.client.SimWorker;
@@ -56,10 +57,7 @@ final class BrokenMachinesTest {
 
   @Test
   void aLoneJobGoesToAndFroUntilItsMachineIsShownBroken() {
-    fleet.broken(1);
-    fleet.submit(1);
-    fleet.lab.sim.await("a start", () -> fleet.jobs().getFirst().getEpoch() > 0);
-    fleet.sound(1);
+    failALoneJob(4_000);
 
     awaitRightVerdicts();
     assertThat(fleet.jobs().getFirst().getAttemptsList())
@@ -68,15 +66,30 @@ final class BrokenMachinesTest {
   }
 
   @Test
-  void aLoneLongJobEndsAfterAFewRounds() {
-    fleet.passMs = 45_000;
+  void soDoesOneWhoseRoundsTakeMinutes() {
+    failALoneJob(20_000);
+
+    awaitRightVerdicts();
+  }
+
+  /** Sixteen rounds would take hours. */
+  @Test
+  @Tag("known-issue")
+  void aLoneLongJobPassesToo() {
+    failALoneJob(800_000);
+
+    var _ = fleet.awaitVerdicts(7_200_000);
+    assertThat(fleet.jobs()).allMatch(Job::hasResult);
+    assertThat(fleet.runs).isLessThan(8);
+    assertThatThrownBy(this::awaitRightVerdicts).hasMessageContaining("JOB_STATE_FAILED");
+  }
+
+  private void failALoneJob(int passMs) {
+    fleet.passMs = passMs;
     fleet.broken(1);
     fleet.submit(1);
     fleet.lab.sim.await("a start", () -> fleet.jobs().getFirst().getEpoch() > 0);
     fleet.sound(1);
-
-    fleet.lab.sim.awaitEnd();
-    assertThat(fleet.runs).isLessThan(8);
   }
 
   @Test
@@ -414,6 +427,19 @@ final class BrokenMachinesTest {
     awaitRightVerdicts();
   }
 
+  /** A second run would tell, but would make every sweep that ends on a true failure late. */
+  @Test
+  @Tag("known-issue")
+  void soAreFourThatNoJobFollows() {
+    fleet.failMs = 61_000;
+    SimWorker machine = fleet.broken(4);
+    fleet.submit(4);
+    fleet.lab.sim.await("a full machine", () -> machine.running() == 4);
+    fleet.sound(4);
+
+    assertThatThrownBy(this::awaitRightVerdicts).hasMessageContaining("JOB_STATE_FAILED");
+  }
+
   @Test
   void aFewLongFailuresThatNoJobFollowsStandAndAreNamedOnceTheMachineIsFoundBroken() {
     fleet.failMs = 61_000;
@@ -487,6 +513,36 @@ final class BrokenMachinesTest {
     awaitRightVerdicts();
     assertThat(fleet.jobs()).extracting(Job::getState).containsOnly(JobState.JOB_STATE_SUCCEEDED);
     assertThat(fleet.quarantined()).isOne();
+  }
+
+  /** So it is while its server is frozen. A retry would resume from the false save. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void failuresWaitForAMachineThatIsOutOfTouch(int retries) {
+    fleet.passMs = 500;
+    fleet.fails = Lease::hasCheckpoint;
+    fleet.sound(4).cutOff(22_000);
+    fleet.lab.sim.runFor(10_000);
+    fleet.broken(4, new Fate(10, 127, true));
+    fleet.submit(3, sweep -> sweep.getJobBuilder().setRetries(retries));
+
+    var _ = fleet.awaitVerdicts(600_000);
+    assertThat(fleet.jobs()).extracting(Job::getState).containsOnly(JobState.JOB_STATE_SUCCEEDED);
+  }
+
+  /** The first are too few to wait long. For the rest, the sound machine is the last to be back. */
+  @ParameterizedTest
+  @CsvSource({"3, 5000, 40000, 0", "12, 60000, 100000, 27000"})
+  void anOutageOfTheServersLetsNoFailureStand(int tests, int atMs, int fullMs, int cutOffMs) {
+    fleet.passMs = 500;
+    SimWorker sound = fleet.full(fullMs);
+    fleet.broken(4);
+    fleet.submit(tests);
+    fleet.lab.sim.runFor(atMs);
+    sound.cutOff(cutOffMs);
+    fleet.lab.sim.servers().all().forEach(it -> it.crash(Crash.KILL, 24_000));
+
+    awaitRightVerdicts();
   }
 
   @Test

@@ -84,6 +84,20 @@ final class MemoryGrowthTest {
   }
 
   @Test
+  void itGrowsBackFromAnUpdateToTheLeastMemory() {
+    String id = submit(500, _ -> {});
+    awaitStarts(1);
+    act(id, Verb.VERB_HOLD, _ -> {});
+    lab.sim.await("its hand-back", () -> lab.truth.job(id).getSpec().getMemoryMib() == 200);
+    act(id, Verb.VERB_UPDATE, it -> it.getChangesBuilder().setMemoryMib(1));
+    act(id, Verb.VERB_RELEASE, _ -> {});
+    lab.finish();
+
+    assertThat(limits(worker)).containsExactly(100, 1, 2, 4, 8, 16, 32, 64, 128, 256, 512);
+    assertThat(lab.job(id).getState()).isEqualTo(JobState.JOB_STATE_SUCCEEDED);
+  }
+
+  @Test
   void aJobThatWasFailedOrCancelledDoesNotRunAgain() {
     List<String> ids = List.of(submit(200, _ -> {}), submit(200, _ -> {}));
     awaitStarts(2);

@@ -18,6 +18,7 @@ import squall.api.JobState;
 import squall.api.Lease;
 import squall.api.SubmitReply;
 import squall.api.Verb;
+import squall.platform.sim.Host.Crash;
 import squall.simulation.client.Fate;
 import squall.simulation.client.Script;
 import squall.simulation.client.SimWorker;
@@ -458,6 +459,17 @@ final class TrueFailuresTest {
     fleet.fails = _ -> false;
 
     awaitRightVerdicts(40_000);
+  }
+
+  @Test
+  void aDeadServersMachinesAreAwaitedOnlyOnce() {
+    fleet.fails = _ -> true;
+    lab.sim.servers().all().getLast().crash(Crash.KILL, 3_600_000);
+    lab.sim.runFor(10_000);
+    fleet.sound(1);
+    fleet.submit(10, sweep -> sweep.getOptionsBuilder().setMaxRunning(1));
+
+    awaitRightVerdicts(120_000);
   }
 
   @Test

@@ -250,6 +250,28 @@ class FailoverTest {
     assertThat(jobs).allMatch(job -> job.outcomes().equals(List.of(OUTCOME_SUCCEEDED)));
   }
 
+  /** As in a large fleet's cold start. A few meet all four in a row, at the worst moment. */
+  @Test
+  void andGetPastFourSilentServersOfNine() {
+    cluster.health = new Health[9];
+    Arrays.fill(cluster.health, Health.WELL);
+    cluster.renewalsInLease = 3;
+    start(300);
+    List<FakeJob> jobs = cluster.sweep(300, HOUR);
+
+    for (int spell = 0; spell < 20; spell++) {
+      Arrays.fill(cluster.health, Health.WELL);
+      time.advance(10_000);
+      for (int i = 0; i < 4; i++) {
+        cluster.health[(4 * spell + i) % 9] = Health.FROZEN;
+      }
+      time.advance(31_000);
+      cluster.sessions.removeIf(session -> !session.open);
+    }
+
+    assertThat(jobs).filteredOn(job -> !job.outcomes().isEmpty()).isEmpty();
+  }
+
   private List<FakeMachine> start(int count) {
     return IntStream.range(0, count).mapToObj(_ -> new FakeMachine(cluster, 1)).toList();
   }

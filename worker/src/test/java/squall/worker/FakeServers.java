@@ -46,7 +46,7 @@ public final class FakeServers {
   }
 
   public final FakeTime time;
-  final Health[] health = {Health.WELL, Health.WELL, Health.WELL};
+  Health[] health = {Health.WELL, Health.WELL, Health.WELL};
   final List<Session> sessions = new ArrayList<>();
   int leaseMs = 30_000;
   int gatherMs;
@@ -94,7 +94,7 @@ public final class FakeServers {
     return new ServerTransport() {
       @Override
       public List<String> given() {
-        return IntStream.range(0, SERVERS).mapToObj(server -> "http://s" + server).toList();
+        return IntStream.range(0, health.length).mapToObj(server -> "http://s" + server).toList();
       }
 
       @Override

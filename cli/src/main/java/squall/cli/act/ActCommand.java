@@ -44,19 +44,25 @@ abstract class ActCommand extends ClientCommand {
     return selectors.stream().map(selector -> action().setSelector(selector).build()).toList();
   }
 
+  /** What a request has done, though it changed no job. */
+  Optional<String> doneInstead(SquallClient client, ActRequest request) {
+    return Optional.empty();
+  }
+
   @Override
   protected int run(SquallClient client) throws IOException {
     for (ActRequest request : requests(selection.each())) {
       Selector selector = request.getSelector();
       ActReply reply = client.call(JobsGrpc.getActMethod(), request);
-      String changed = Text.count(reply.getChanged(), "job");
+      Optional<String> instead =
+          reply.getChanged() == 0 ? doneInstead(client, request) : Optional.empty();
+      String said = instead.orElse(done() + " " + Text.count(reply.getChanged(), "job"));
       if (reply.getOwnOnly()) {
         terminal.note("This token acts only on its own jobs. The rest of the queue is as it was.");
-      } else if (reply.getChanged() == 0) {
+      } else if (reply.getChanged() == 0 && instead.isEmpty()) {
         whyNone(client, selector).ifPresent(terminal::note);
       }
-      json.print(
-          terminal, reply, () -> Selectors.arguments(selector) + ": " + done() + " " + changed);
+      json.print(terminal, reply, () -> Selectors.arguments(selector) + ": " + said);
     }
     return ExitCode.OK;
   }

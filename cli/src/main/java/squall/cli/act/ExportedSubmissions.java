@@ -38,10 +38,6 @@ final class ExportedSubmissions implements ExportFile.Visitor {
   private final SetMultimap<String, String> rerunsOf = LinkedHashMultimap.create();
   private final List<String> jobs = new ArrayList<>();
   private String cluster = "";
-
-  /** Later levels added only fields of requests, which no export holds. */
-  private static final int LAST_LEVEL_FOR_EXPORTS = 2;
-
   private int apiLevel;
   private long unfinished;
   private String lacksList = "";
@@ -55,7 +51,7 @@ final class ExportedSubmissions implements ExportFile.Visitor {
     if (!exported.cluster.equals(cluster.getClusterId())) {
       throw CliException.usage("%s is an export of another cluster, so nothing was deleted.", file);
     }
-    if (exported.apiLevel < Math.min(cluster.getApiLevel(), LAST_LEVEL_FOR_EXPORTS)) {
+    if (exported.apiLevel < cluster.getApiLevel()) {
       throw CliException.usage(
           "%s was written by an older command than the servers, which left out the fields that it"
               + " did not know, so nothing was deleted. Export it again with their release.",

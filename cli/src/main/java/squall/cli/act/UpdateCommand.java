@@ -1,12 +1,19 @@
 package squall.cli.act;
 
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import squall.api.ActRequest;
+import squall.api.Ids;
 import squall.api.JobChanges;
+import squall.api.Selector;
 import squall.api.Verb;
 import squall.cli.CliException;
 import squall.cli.Terminal;
+import squall.cli.output.Text;
+import squall.cli.select.Selectors;
+import squall.client.JobStates;
+import squall.client.SquallClient;
 
 @Command(
     description = {
@@ -34,5 +41,21 @@ final class UpdateCommand extends ActCommand {
           "Say what to change: --timeout, --memory, --slots, --retries, --require or --deadline.");
     }
     return ActRequest.newBuilder().setVerb(Verb.VERB_UPDATE).setChanges(changes);
+  }
+
+  @Override
+  Optional<String> doneInstead(SquallClient client, ActRequest request) {
+    Selector selector = request.getSelector();
+    if (!Ids.isSweep(selector.getId()) && Ids.sweepOf(selector.getId()).isEmpty()) {
+      return Optional.empty();
+    }
+    JobChanges ofJobs = request.getChanges().toBuilder().clearDeadlineMs().build();
+    if (ofJobs.equals(JobChanges.getDefaultInstance())) {
+      return Optional.of("updated its deadline");
+    }
+    long ended = JobStates.ended(Selectors.count(client, selector));
+    return ended == 0
+        ? Optional.empty()
+        : Optional.of("updated " + Text.count(ended, "ended job") + " for a later rerun");
   }
 }

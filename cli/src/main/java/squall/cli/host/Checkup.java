@@ -21,6 +21,7 @@ import squall.platform.real.LibraryFolder;
 import squall.platform.real.PeerSettings;
 import squall.replication.Server;
 import squall.server.config.Addresses;
+import squall.server.config.Thresholds;
 import squall.server.host.security.TlsFiles;
 import squall.server.host.transport.Connections;
 
@@ -41,13 +42,13 @@ record Checkup(String check, Verdict verdict, String detail) {
 
   /** When one server fails, the others must hold its machines too. */
   static Checkup openFiles(long limit, int machines, int servers) {
-    int room = Connections.roomUnder(limit);
+    int room = Thresholds.workersAmong(Connections.roomUnder(limit));
     int needed = Math.ceilDiv(machines, Math.max(1, servers - 1));
     String facts =
         "The limit of %s leaves room for %s; %s need %s."
             .formatted(
                 Text.count(limit),
-                Text.count(room, "connection"),
+                Text.count(room, "machine"),
                 Text.count(machines, "machine"),
                 Text.count(needed) + (servers > 1 ? " here when one server is down" : ""));
     return room >= needed

@@ -68,6 +68,7 @@ final class WorkerProcess implements Observer {
       @Nullable Notices notices,
       @Nullable String rehearsal)
       throws IOException, InterruptedException {
+    guardClassLoading();
     if (cluster.servers().stream().anyMatch(ServerUrl::tls)) {
       Libraries.prepareTls();
     }
@@ -102,6 +103,22 @@ final class WorkerProcess implements Observer {
         runner.close();
       }
     }
+  }
+
+  /**
+   * Java never tries a jar or a class again once that has failed, as for want of a descriptor. So
+   * all jars are opened now, and such a failure in any thread ends the worker.
+   */
+  private void guardClassLoading() {
+    var _ = ClassLoader.getSystemResource("in-no-jar");
+    Thread.setDefaultUncaughtExceptionHandler(
+        (_, thrown) -> {
+          if (thrown instanceof LinkageError) {
+            onCrash(thrown);
+          } else {
+            thrown.printStackTrace(terminal.err());
+          }
+        });
   }
 
   /** The only use of the rig's classes, which a worker's archive leaves out. */

@@ -60,7 +60,8 @@ class StoredByReleasesTest {
     "f32f5017, true",
     "0.3.0, true",
     "0.4.0, true",
-    "0.5.0, true"
+    "0.5.0, true",
+    "0.6.0, true"
   })
   void onAReleasesDataThisVersionAnswersAsThatReleaseDid(String release, boolean epochsSkip)
       throws Exception {
@@ -73,6 +74,12 @@ class StoredByReleasesTest {
       awaitHealthy(server);
       for (JsonNode call : calls) {
         String path = call.get("path").asText();
+        if (call.has("token")) {
+          assertThat(send(path, call.get("body"), call.get("token").asText()).statusCode())
+              .as("the status of %s", call)
+              .isEqualTo(call.get("status").asInt());
+          continue;
+        }
         HttpResponse<String> response =
             send(path, withTodaysEpoch(path, withAnAge(call.get("body"))));
         assertThat(response.statusCode()).as("%s: %s", path, response.body()).isEqualTo(200);
@@ -105,10 +112,10 @@ class StoredByReleasesTest {
   /**
    * The release left suites whose cases had failed before a retry, a save, a hand-back, a cancel or
    * a rerun. Each then passes, skips or omits the failed case. It also left suspects, provisional
-   * failures, and merges whose sources were deleted.
+   * failures, and merges whose sources were deleted. From 0.6.0 on, some jobs were updated too.
    */
   @ParameterizedTest
-  @ValueSource(strings = "0.5.0")
+  @ValueSource(strings = {"0.5.0", "0.6.0"})
   void jobsThatAReleaseLeftUnfinishedGetTheVerdictsThatItWouldHaveGiven(String release)
       throws Exception {
     unpack(Path.of("src/test/resources/releases", release + ".zip"));
@@ -256,9 +263,14 @@ class StoredByReleasesTest {
 
   private HttpResponse<String> send(String path, JsonNode body)
       throws IOException, InterruptedException {
+    return send(path, body, token());
+  }
+
+  private HttpResponse<String> send(String path, JsonNode body, String token)
+      throws IOException, InterruptedException {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path))
-            .header("Authorization", "Bearer " + token());
+            .header("Authorization", "Bearer " + token);
     if (!body.isNull()) {
       request.POST(BodyPublishers.ofString(body.toString()));
     }

@@ -29,6 +29,7 @@ import squall.core.proto.Staged;
 import squall.core.proto.Submit;
 import squall.core.proto.Succession;
 import squall.core.proto.SweepDefinition;
+import squall.core.proto.Totals;
 import squall.core.query.SourceReads;
 import squall.core.replay.OldSuccessions;
 import squall.core.state.ApplyContext;
@@ -87,9 +88,22 @@ final class BatchCommands {
       } else {
         state.watches.begin(batch);
       }
+      if (now.format() >= 11 && sweep.getRerunOf() != 0 && waits(header.getSpec())) {
+        state.queues.changeTotals().addUncheckedReruns(id);
+      }
       reply.addBatches(id);
     }
     return reply;
+  }
+
+  private static boolean waits(JobSpec spec) {
+    return !After.of(spec).isEmpty() || !spec.getAfterEach().isEmpty();
+  }
+
+  void rerunChecked(long rerun) {
+    Totals.Builder totals = state.queues.changeTotals();
+    List<Long> others = totals.getUncheckedRerunsList().stream().filter(id -> id != rerun).toList();
+    totals.clearUncheckedReruns().addAllUncheckedReruns(others);
   }
 
   private boolean hasAllSettings(Submit submit) {

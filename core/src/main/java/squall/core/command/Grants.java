@@ -89,6 +89,8 @@ public final class Grants {
     }
     long stopAt = grant.getEnoughBytes() == 0 ? 0 : Math.max(0, bytesLeft - grant.getEnoughBytes());
     int probes = grant.getProbes();
+    int skipsBefore = skipsLeft;
+    long hintedMs = lane.oldestMs();
     while (left > 0 && lane.waiting() > 0 && bytesLeft > stopAt && skipsLeft > 0) {
       Batch batch = batches.find(lane.firstBatch());
       if (lane.length() < grant.getMinLength() && keepsInStep(lane, batch)) {
@@ -100,6 +102,10 @@ public final class Grants {
         skipsLeft--;
         continue;
       }
+      if (skipsLeft < skipsBefore && now.format() >= 11 && queues.hasFallenBehind(lane, hintedMs)) {
+        // The front chose it for jobs that have left, and will choose again by this answer's hints.
+        break;
+      }
       long setBytes = bytesToHold(batch, bucket);
       if (setBytes > 0 && setBytesLeft <= 0 && now.format() >= 10) {
         break;
@@ -109,6 +115,7 @@ public final class Grants {
       StartOrder.Pick pick = transitions.pick(lane, batch, bucket, probes-- > 0);
       Started job = transitions.start(lane, batch, bucket, pick.index(), grant);
       left--;
+      skipsBefore = skipsLeft;
       atMostOnce.onGrant(job, now.branch());
       bytesLeft -= views.leaseBytesAtMost(job);
       if (answer != null) {

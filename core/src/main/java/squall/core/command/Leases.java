@@ -298,6 +298,11 @@ public final class Leases {
     return true;
   }
 
+  /** About how many ticks that are not gentle could be filled so long from now. */
+  public int slicesDueIn(int ms) {
+    return timers.countDueIn(ms) / EXPIRIES_IN_TICK;
+  }
+
   private void expire(Started job) {
     if (now.format() <= OldEndings.LAST_FORMAT) {
       oldEndings.expire(job);

@@ -134,6 +134,7 @@ public final class Orders {
       case TOUCH -> reply.setRuling(leases.touch(order.getTouch()));
       case RECALL -> leases.recall(order.getRecall());
       case WEBHOOK_STEPS -> state.webhookEvents.take(order.getWebhookSteps().getStepsList());
+      case RERUN_CHECKED -> submissions.rerunChecked(order.getRerunChecked());
       case LANE_ROOM -> state.dependants.setRoom(order.getLaneRoom());
       case OBJECTS -> reply.setRuling(state.objects.obey(order.getObjects(), order.getBy()));
       case EARLIER_READ -> {

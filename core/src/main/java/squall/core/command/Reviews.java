@@ -297,6 +297,7 @@ public final class Reviews {
     }
     return status
         .setLikeWorkPassed(sweepPasses || of(job).getPassedEpoch() != 0)
+        .setHasPassed(of(job).getPassedEpoch() != 0)
         .setSkipped(of(job).getSkippedUntilMs() != 0)
         .setShape(transitions.shape(job))
         .setQueue(job.batch.queue());

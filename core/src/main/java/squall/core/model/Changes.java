@@ -1,5 +1,7 @@
 package squall.core.model;
 
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import squall.api.JobChanges;
@@ -22,6 +24,21 @@ public final class Changes {
   /** Whether the later leaves nothing of the earlier. */
   public static boolean replaces(JobChanges later, JobChanges earlier) {
     return merge(earlier, later).equals(later);
+  }
+
+  /** The longer timeout and the greater number of retries, of those that they set. */
+  public static JobChanges looserLimits(JobChanges one, JobChanges other) {
+    JobChanges.Builder looser = JobChanges.newBuilder();
+    List<JobChanges> both = List.of(one, other);
+    both.stream()
+        .filter(JobChanges::hasTimeoutMs)
+        .map(JobChanges::getTimeoutMs)
+        .max(Comparator.comparingLong(ms -> ms == 0 ? Long.MAX_VALUE : ms))
+        .ifPresent(looser::setTimeoutMs);
+    if (one.hasRetries() || other.hasRetries()) {
+      looser.setRetries(Math.max(one.getRetries(), other.getRetries()));
+    }
+    return looser.build();
   }
 
   /** Those that decide which machines a job fits. */

@@ -5,6 +5,7 @@ import org.HdrHistogram.Histogram;
 import squall.core.model.Codecs;
 import squall.core.model.StragglerRule;
 import squall.core.proto.OldJobs;
+import squall.core.state.ApplyContext;
 import squall.core.state.running.Started;
 import squall.core.state.usage.Usage;
 
@@ -14,9 +15,9 @@ final class AgeTally {
   private final Histogram runningMs = Codecs.histogram(ByteString.EMPTY);
   private final OldJobs.Builder old = OldJobs.newBuilder();
 
-  void add(Started job, long clockMs) {
-    Usage.record(startedMs, job.batch.recentUse().ageMs(job, clockMs));
-    long ms = job.runningMs(clockMs);
+  void add(Started job, ApplyContext now) {
+    Usage.record(startedMs, job.batch.recentUse().ageMs(job, now.clockMs()));
+    long ms = job.runningMs(now);
     if (ms >= StragglerRule.LEAST_LATE_MS) {
       Usage.record(runningMs, ms);
       if (ms > old.getOldestMs()) {

@@ -33,7 +33,7 @@ final class LikeWork {
     Batch sweep = query.getSweep() == 0 ? null : state.batch(query.getSweep());
     if (sweep != null) {
       reply
-          .setLikePasses(sweep.passes())
+          .setLikePasses(sweep.passes() + sweep.provisionalPasses())
           .setLikeFailures(
               sweep.failed().getLongCardinality() + sweep.flaky().getLongCardinality());
     }

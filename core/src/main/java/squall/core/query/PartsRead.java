@@ -111,6 +111,9 @@ final class PartsRead extends Read {
     UsageHistograms usage = query.getDetail() ? batch.usage() : null;
     if (usage != null) {
       part.setUsage(usage).setSpending(state.spending(batch));
+      if (batch.hasUpdates()) {
+        part.setLoosestLimits(batch.loosestLimits());
+      }
       reruns.addAll(batch.reruns());
       started = batch.startedIndexes().getIntIterator();
       walk = new Walk(new AgeTally(), batch.recentUse().read(state.now().clockMs()));
@@ -162,7 +165,7 @@ final class PartsRead extends Read {
     for (int i = 0; i < AGES_IN_STEP && started.hasNext(); i++) {
       Started job = state.started(part.getBatch(), started.next());
       if (job != null) {
-        found.ages.add(job, state.now().clockMs());
+        found.ages.add(job, state.now());
         if (job.isRunning()) {
           found.use.addRunning(job);
           part.setRunningSlots(part.getRunningSlots() + job.slots());

@@ -88,7 +88,7 @@ final class StragglersRead extends Read {
   }
 
   private void consider(Started job, long expectedMs) {
-    long runningMs = job.runningMs(state.now().clockMs());
+    long runningMs = job.runningMs(state.now());
     if (runningMs > StragglerRule.limitFor((double) expectedMs)) {
       total++;
       worst.add(

@@ -101,17 +101,22 @@ final class Layout {
 
   /** Adds a replica: far from the others, then on the least loaded, then beside strangers. */
   boolean addBest(int group, List<String> candidates) {
-    return addBest(group, candidates, "");
+    return addBest(group, candidates, _ -> true, "");
   }
 
-  /** The same for a replica that is to replace one, whose zone is then free again. */
-  boolean addBest(int group, List<String> candidates, String replaced) {
+  /**
+   * The same for a replica that is to replace one, whose zone is then free again. If the best
+   * servers are not {@code ready}, it adds none.
+   */
+  boolean addBest(int group, List<String> candidates, Predicate<String> ready, String replaced) {
     Optional<String> best =
         takers(group, candidates).stream()
             .min(
                 Comparator.<String>comparingLong(server -> crowding(group, server, replaced))
                     .thenComparingInt(this::load)
-                    .thenComparingLong(server -> groupsShared(group, server)));
+                    .thenComparing(ready.negate()::test)
+                    .thenComparingLong(server -> groupsShared(group, server)))
+            .filter(ready);
     best.ifPresent(server -> add(group, server));
     return best.isPresent();
   }

@@ -1,11 +1,13 @@
 package squall.replication.directory;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import squall.platform.Loop;
 import squall.replication.Tuning;
@@ -22,7 +24,10 @@ import squall.replication.wire.Report;
  */
 public final class PlacementController {
   private static final long PLAN_MS = 500;
+
+  /** Rebuilds go beyond this only between servers that have no part in another. */
   private static final int MOVES_AT_ONCE = 3;
+
   private static final int LEADER_MOVES_IN_A_PLAN = 2;
 
   /** How long a server must have been fit before it is given work. */
@@ -100,12 +105,16 @@ public final class PlacementController {
             .filter(this::steady)
             .toList();
     Layout layout = new Layout(roster);
-    long moving = groups().filter(this::awaitsReplica).count();
+    repairBetweenIdleServers(layout, staying, steady);
+    long moving = groups().filter(group -> !copiers(layout, group).isEmpty()).count();
     for (int group = 0; group <= directory.getPartitions(); group++) {
       List<String> before = layout.servers(group);
-      repair(layout, group, staying, moving < MOVES_AT_ONCE ? steady : List.of());
+      repair(layout, group, staying, moving < MOVES_AT_ONCE ? steady : List.of(), _ -> true);
+      if (layout.servers(group).size() > wanted(group)) {
+        layout.remove(group, layout.leastNeeded(group));
+      }
       if (layout.servers(group).containsAll(steady)) {
-        fill(layout, group, standIns);
+        fill(layout, group, standIns, _ -> true);
       }
       moving += before.containsAll(layout.servers(group)) ? 0 : 1;
     }
@@ -123,9 +132,26 @@ public final class PlacementController {
         .build();
   }
 
+  /** Each server has one rate for all its copies, so only these add to the cluster's pace. */
+  private void repairBetweenIdleServers(Layout layout, List<String> staying, List<String> steady) {
+    Set<String> busy = new HashSet<>();
+    groups().forEach(group -> busy.addAll(copiers(layout, group)));
+    for (int group = 0; group <= roster.directory().getPartitions(); group++) {
+      Report leader = roster.leaderReport(group);
+      if (leader != null && !busy.contains(leader.getLeader())) {
+        repair(layout, group, staying, steady, server -> !busy.contains(server));
+        busy.addAll(copiers(layout, group));
+      }
+    }
+  }
+
   /** A server that is gone, leaving or out of room keeps its place until another can take it. */
-  private void repair(Layout layout, int group, List<String> staying, List<String> steady) {
-    int wanted = Math.max(1, roster.wantedVoters(group));
+  private void repair(
+      Layout layout,
+      int group,
+      List<String> staying,
+      List<String> steady,
+      Predicate<String> ready) {
     for (String server : layout.servers(group)) {
       boolean unwanted =
           !staying.contains(server)
@@ -133,33 +159,37 @@ public final class PlacementController {
               || DiskRoom.ranOut(roster, group, server);
       if (roster.lost(server)
           || (unwanted
-              && (layout.servers(group).size() > wanted
-                  || layout.addBest(group, steady, server)))) {
+              && (layout.servers(group).size() > wanted(group)
+                  || layout.addBest(group, steady, ready, server)))) {
         layout.remove(group, server);
       }
     }
-    fill(layout, group, steady);
-    if (layout.servers(group).size() > wanted) {
-      layout.remove(group, layout.leastNeeded(group));
-    }
+    fill(layout, group, steady, ready);
   }
 
-  private void fill(Layout layout, int group, List<String> candidates) {
+  private int wanted(int group) {
+    return Math.max(1, roster.wantedVoters(group));
+  }
+
+  private void fill(Layout layout, int group, List<String> candidates, Predicate<String> ready) {
     for (int held = layout.servers(group).size(); held < roster.wantedVoters(group); held++) {
-      layout.addBest(group, candidates);
+      layout.addBest(group, candidates, ready, "");
     }
   }
 
-  /** Whether a server is being sent a replica of the group. */
-  private boolean awaitsReplica(int group) {
+  /** The servers that are being sent a replica of the group, and the one that sends it. */
+  private List<String> copiers(Layout layout, int group) {
     Report leader = roster.leaderReport(group);
-    return leader != null
-        && roster.placement(group).getServersList().stream()
-            .anyMatch(
-                server ->
-                    steady(server)
-                        && !leader.getMembership().getVotersList().contains(server)
-                        && !DiskRoom.ranOut(roster, group, server));
+    if (leader == null) {
+      return List.of();
+    }
+    List<String> copiers = new ArrayList<>(layout.servers(group));
+    copiers.removeAll(leader.getMembership().getVotersList());
+    copiers.removeIf(server -> !steady(server) || DiskRoom.ranOut(roster, group, server));
+    if (!copiers.isEmpty()) {
+      copiers.add(leader.getLeader());
+    }
+    return copiers;
   }
 
   private void evenReplicas(Layout layout, List<String> steady) {

@@ -185,12 +185,7 @@ final class RecoveryAdvice {
 
   /** Old disks that were stopped before each had noted the loss would keep the latest ones out. */
   private String describeMissing(String name, CommitPosition entry) {
-    List<String> unready =
-        roster.names().stream()
-            .filter(roster::reachable)
-            .filter(
-                it -> !roster.pulse(it).getReportsList().stream().allMatch(Report::getDetourKept))
-            .toList();
+    List<String> unready = roster.yetToNoteGoingBack();
     if (!unready.isEmpty()) {
       return "Server %s has found that a disk or a machine has gone back in time. Before you stop any server, ask again in a moment: %s must first take note."
           .formatted(name, String.join(", ", unready));

@@ -352,6 +352,14 @@ public final class Roster {
     return cutMs >= CUT_MS;
   }
 
+  /** Those within reach that, if stopped now, would not take their latest disks back. */
+  public List<String> yetToNoteGoingBack() {
+    return names().stream()
+        .filter(this::reachable)
+        .filter(it -> !pulse(it).getReportsList().stream().allMatch(Report::getDetourKept))
+        .toList();
+  }
+
   /** Whether most servers find it far slower than the rest, or did a short while ago. */
   public boolean isSlow(String name) {
     return slow.contains(name);
@@ -454,11 +462,15 @@ public final class Roster {
           .filter(name -> !reachedByAny(name))
           .forEach(name -> absentMs.merge(name, REACHABLE_MS, (sum, _) -> sum + PULSE_MS));
     }
-    boolean cut =
-        reached().stream()
-            .flatMap(peer -> pulse(peer).getReachedList().stream())
-            .anyMatch(name -> admitted(name) && !reachable(name) && !isSlow(name));
-    cutMs = cut ? cutMs + PULSE_MS : 0;
+    List<String> witnesses = reached().stream().filter(this::reachesMore).toList();
+    // Each pulse counts once. A starved peer has few ticks, and so is late to miss a dead server.
+    long newMs = witnesses.stream().anyMatch(peer -> silentMs(peer) <= PULSE_MS) ? PULSE_MS : 0;
+    cutMs = witnesses.isEmpty() ? 0 : cutMs + newMs;
+  }
+
+  private boolean reachesMore(String peer) {
+    return pulse(peer).getReachedList().stream()
+        .anyMatch(name -> admitted(name) && !reachable(name) && !isSlow(name));
   }
 
   void disconnected(String name) {

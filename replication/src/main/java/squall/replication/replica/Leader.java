@@ -1,5 +1,7 @@
 package squall.replication.replica;
 
+import static squall.replication.Tuning.PULSE_MS;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
@@ -28,6 +30,9 @@ final class Leader implements Applier.Audience {
   /** The calls of one wave reach a leader within this time. */
   private static final long WAVE_MS = 1;
 
+  /** The longest that it waits for the others to note that the cluster has gone back in time. */
+  private static final long NOTING_MS = 1_000;
+
   private final ReplicaContext context;
   private final GroupLog log;
   private final Consensus consensus;
@@ -50,6 +55,7 @@ final class Leader implements Applier.Audience {
   private boolean gathering;
   private boolean closed;
   private boolean clockJumped;
+  private long firstRefusedMs = Long.MAX_VALUE;
 
   /** {@code changed} follows up a step of consensus, and may close this leader. */
   Leader(
@@ -151,7 +157,7 @@ final class Leader implements Applier.Audience {
   private void admit(Request request, Consumer<Request> propose) {
     Optional<Answer> goneBack = context.recovery.goneBack();
     if (goneBack.isPresent()) {
-      request.answer(goneBack.get());
+      refuseOnceNoted(request, goneBack.get());
     } else if (request.kind() == Request.Kind.POSITION) {
       request.answer(new Answer.Value(has(request.body()) ? request.body() : ByteString.EMPTY));
     } else if (request.kind() != Request.Kind.COMMAND) {
@@ -163,6 +169,17 @@ final class Leader implements Applier.Audience {
     }
     if (!gathering) {
       wake();
+    }
+  }
+
+  /** Whoever reads this refusal may stop the servers at once, so they must first be ready. */
+  private void refuseOnceNoted(Request request, Answer refusal) {
+    long nowMs = context.loop.nowMs();
+    firstRefusedMs = Math.min(firstRefusedMs, nowMs);
+    if (nowMs - firstRefusedMs >= NOTING_MS || context.node.roster.yetToNoteGoingBack().isEmpty()) {
+      request.answer(refusal);
+    } else {
+      context.loop.schedule(PULSE_MS, () -> refuseOnceNoted(request, refusal));
     }
   }
 

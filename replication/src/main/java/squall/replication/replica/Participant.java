@@ -12,6 +12,7 @@ import squall.replication.consensus.Consensus;
 import squall.replication.log.GroupLog;
 import squall.replication.log.Rank;
 import squall.replication.peers.Memberships;
+import squall.replication.peers.Roster;
 import squall.replication.peers.Silences;
 import squall.replication.recovery.TrustTerms;
 import squall.replication.store.StoreKeys;
@@ -29,7 +30,10 @@ import squall.replication.wire.Vote;
  * campaign for a log below the floor, and a vote counts only for the start that asked for it.
  */
 final class Participant implements Consensus.Owner {
-  /** After a start, how long the others leave the first election to the preferred leader. */
+  /**
+   * How long an election is left to a better candidate: after a start to the preferred leader, and
+   * by a server that stutters to those that do not.
+   */
   private static final long DEFER_MS = 600;
 
   /** How long a slow leader has to hand over by itself. */
@@ -77,6 +81,9 @@ final class Participant implements Consensus.Owner {
 
   /** The leader that it last heard, until it votes or leads. */
   private String lastLeader = "";
+
+  /** Since it last had a leader, one with a shorter log has stood, and needs its vote to win. */
+  private boolean blocksElection;
 
   private long slowLeaderMs;
   private boolean closed;
@@ -186,12 +193,23 @@ final class Participant implements Consensus.Owner {
   }
 
   private boolean isFirstHeir() {
-    List<String> present =
-        log.membership().getVotersList().stream()
-            .filter(voter -> context.node.roster.prompt(voter) && !context.isSuspect(voter))
-            .toList();
-    List<String> heirs = context.node.roster.regions().best(present, voter -> voter);
+    Roster roster = context.node.roster;
+    List<String> present = presentVoters();
+    List<String> well =
+        present.stream().filter(it -> roster.fit(it) && !roster.stutters(it)).toList();
+    List<String> heirs = roster.regions().best(well.isEmpty() ? present : well, voter -> voter);
     return !heirs.isEmpty() && heirs.get(context.group % heirs.size()).equals(context.node.self);
+  }
+
+  private List<String> presentVoters() {
+    return log.membership().getVotersList().stream()
+        .filter(voter -> context.node.roster.prompt(voter) && !context.isSuspect(voter))
+        .toList();
+  }
+
+  private boolean othersAreAMajority() {
+    long others = presentVoters().stream().filter(it -> !it.equals(context.node.self)).count();
+    return 2 * others > log.membership().getVotersCount();
   }
 
   /** Lets the library's timeouts pass, even if this loop is starved and its clock runs slow. */
@@ -257,10 +275,16 @@ final class Participant implements Consensus.Owner {
 
   @Override
   public boolean mayCampaign() {
+    return mayLead() && log.termSynced() && leaderlessMs() >= LEADER_TIMEOUT_MS + deferralMs();
+  }
+
+  /** An ailing server leaves the election to the others, unless none of them can win it. */
+  private long deferralMs() {
     // An outvoted replica may have the best log, which it must lead to pass on.
-    boolean fit = context.node.fit() && !context.recovery.outvoted();
-    long patienceMs = fit ? LEADER_TIMEOUT_MS : 3 * LEADER_TIMEOUT_MS;
-    return mayLead() && log.termSynced() && leaderlessMs() >= patienceMs;
+    if (context.recovery.outvoted() || (!context.node.fit() && !blocksElection)) {
+      return 2 * LEADER_TIMEOUT_MS;
+    }
+    return context.node.roster.stutters(context.node.self) && !blocksElection ? DEFER_MS : 0;
   }
 
   @Override
@@ -350,6 +374,7 @@ final class Participant implements Consensus.Owner {
           } else if (leader == null && context.isSuspect(lastLeader)) {
             giveUpLeader();
             if (theirs.below(rank())) {
+              blocksElection = !othersAreAMajority();
               consensus.lookForLeader();
             }
           }
@@ -388,6 +413,7 @@ final class Participant implements Consensus.Owner {
 
   private void heardLeader() {
     lastLeader = consensus.leader();
+    blocksElection = false;
     contactAtMs = nowMs();
     changed();
   }
@@ -397,6 +423,7 @@ final class Participant implements Consensus.Owner {
     if (ending != null) {
       leader = null;
       lastLeader = "";
+      blocksElection = false;
       contactAtMs = nowMs();
       skippedMs += ending.standsAgain() ? LEADER_TIMEOUT_MS + 1 : 0;
       follower.assumeKeepingUp(keepsUp(ending));

@@ -24,6 +24,9 @@ import java.util.stream.Stream;
 final class Orphans {
   private static final long PROMISED_MS = 60_000;
 
+  /** A later sight may only show that the polls were behind, so the servers' record is read too. */
+  private static final long GATE_MS = 45_000;
+
   /** From this age every orphan is read, so that all can be seen queued inside the 45 s gate. */
   private static final long READ_ALL_FROM_MS = 38_000;
 
@@ -138,7 +141,7 @@ final class Orphans {
     failedPollsMs.add(atMs);
   }
 
-  /** The jobs that were not seen to leave in time. */
+  /** The jobs that were not seen to leave within the gate. */
   Set<String> unseen() {
     return Set.copyOf(Sets.union(byJob.keySet(), overdue.keySet()));
   }
@@ -169,7 +172,12 @@ final class Orphans {
       LongPredicate isLate =
           ms -> ms - orphan.silentMs - skewMs - outages.msWithin(orphan.silentMs, ms) > PROMISED_MS;
       if (isCleared(orphan, isLate, skewMs)) {
-        count(orphan, orphan.committedMs);
+        long seenMs = orphan.settled ? orphan.settledMs : Long.MAX_VALUE;
+        count(orphan, Math.min(seenMs, orphan.committedMs));
+        continue;
+      }
+      if (orphan.settled && orphan.settledMs - orphan.silentMs <= PROMISED_MS) {
+        count(orphan, orphan.settledMs);
         continue;
       }
       if (orphan.settled) {
@@ -220,7 +228,7 @@ final class Orphans {
   private void settle(Orphan orphan, long atMs) {
     orphan.settled = true;
     orphan.settledMs = atMs;
-    if (atMs - orphan.silentMs > PROMISED_MS) {
+    if (atMs - orphan.silentMs > GATE_MS) {
       overdue.put(orphan.job, orphan);
     } else {
       count(orphan, atMs);

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.Job;
 import squall.rig.check.Story.Holder;
@@ -32,6 +33,7 @@ class CheckerTest {
 
   private final Story story = new Story();
   private final List<String> troubles = new ArrayList<>();
+  private final List<Long> requeuesMs = new ArrayList<>();
   private final Checker checker =
       new Checker(
           SKEW_MS,
@@ -41,6 +43,11 @@ class CheckerTest {
             @Override
             public void trouble(String what) {
               troubles.add(what);
+            }
+
+            @Override
+            public void requeued(long vanishedMs, long tookMs, int weight) {
+              requeuesMs.add(tookMs);
             }
           });
 
@@ -365,6 +372,20 @@ class CheckerTest {
       orphanIsSeenLateAndRecordedAt(32_000, 45_000);
       breaksNothing();
       assertThat(troubles).isEmpty();
+    }
+
+    /** Or polls that are behind would make the longest requeue just under a minute, every time. */
+    @ParameterizedTest
+    @CsvSource({"35000, 34000", "60500, 58000", "9223372036854775807, 58000"})
+    void aSightThatMissesTheGateCountsOnlyIfTheRecordIsNoSooner(long committedMs, long tookMs) {
+      orphanIsPolledUntil(58);
+      story.read(job("j", JOB_STATE_QUEUED, 1));
+      catchUp();
+      assertThat(checker.orphansUnseen()).containsExactly("j");
+      checker.attemptRecorded("j", 1, 32_000, committedMs);
+
+      breaksNothing();
+      assertThat(requeuesMs).singleElement().matches(ms -> Math.abs(ms - tookMs) < 100);
     }
 
     @ParameterizedTest

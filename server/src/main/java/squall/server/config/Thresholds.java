@@ -27,6 +27,11 @@ public record Thresholds(
   public static final Thresholds DEFAULT =
       new Thresholds(500, 2_000, 20_000, 1, 0.4, 0.15, Integer.MAX_VALUE);
 
+  /** How many of a server's connections may be workers'. The last eighth is kept for callers. */
+  public static int workersAmong(int connections) {
+    return connections - connections / 8;
+  }
+
   public Thresholds withConnections(int most) {
     return new Thresholds(
         manyWorkers,

@@ -110,6 +110,7 @@ public final class Inquiries {
     finding
         .setStage(status.getStage())
         .setRefuted(status.getRefuted())
+        .setHasPassed(status.getHasPassed())
         .setRetriesSuffice(status.getRetriesSuffice())
         .setNearPasses(status.getNearPasses())
         .setNearFailures(status.getNearFailures())

@@ -73,6 +73,7 @@ import squall.server.jobs.read.Privacy;
 import squall.server.jobs.read.StragglerListing;
 import squall.server.jobs.read.SweepListing;
 import squall.server.jobs.read.SweepReads;
+import squall.server.jobs.submit.RerunChecks;
 import squall.server.jobs.submit.ScriptChecks;
 import squall.server.jobs.submit.SubmitCalls;
 import squall.server.jobs.visit.VisitCalls;
@@ -111,6 +112,7 @@ public final class JobsService extends JobsGrpc.JobsImplBase {
     Finder finder = new Finder(parts.partitions(), relay);
     Obstacles obstacles = new Obstacles(parts, machines);
     submissions = new SubmitCalls(parts, finder, relay);
+    new RerunChecks(parts, finder, relay).start();
     jobs = new JobReads(finder, machines);
     sweeps = new SweepReads(loop, finder, obstacles);
     stragglers = new StragglerListing(finder);

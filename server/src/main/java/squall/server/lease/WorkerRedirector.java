@@ -3,6 +3,7 @@ package squall.server.lease;
 import squall.api.Order;
 import squall.replication.Cluster;
 import squall.server.FrontParts;
+import squall.server.config.Thresholds;
 
 /**
  * Sends workers that have room away from a server that is cut off from a partition, or has gone
@@ -27,9 +28,6 @@ public final class WorkerRedirector {
    * worker whose leases are in danger does not wait to be sent.
    */
   private static final int MOST_IN_A_STEP = 250;
-
-  /** The rest of a server's connections are left for callers. */
-  private static final double WORKERS_SHARE = 0.875;
 
   private final FrontParts parts;
   private final Sessions sessions;
@@ -68,7 +66,7 @@ public final class WorkerRedirector {
 
   private boolean othersHaveRoom() {
     long others = parts.cluster().members().stream().filter(Cluster.Member::reachable).count() - 1;
-    return (double) fleet
-        <= WORKERS_SHARE * parts.config().thresholds().connections() * Math.max(1, others);
+    int places = Thresholds.workersAmong(parts.config().thresholds().connections());
+    return fleet <= places * Math.max(1, others);
   }
 }

@@ -21,8 +21,14 @@ final class Ticker {
   /** The pause between slices of a mass expiry, in which other commands get through. */
   private static final int SLICE_PAUSE_MS = 5;
 
-  /** For this part of a lease, a mass expiry comes in small slices and takes half of the time. */
+  /**
+   * A mass expiry is to end within this part of a lease. Until then it comes in small slices and
+   * takes half of the time, if that is enough.
+   */
   private static final int GENTLE_PARTS_OF_LEASE = 4;
+
+  /** Even one that is late is spread over this long, so that renewals get through. */
+  private static final int SHORTEST_EXPIRY_MS = 500;
 
   /** A worker that has waited this long to get in shows that the server is in a rush. */
   private static final int RUSH_WAIT_MS = 1_000;
@@ -52,6 +58,8 @@ final class Ticker {
   private long dueMs;
   private long countedMs;
   private int unansweredMs;
+  private int unansweredSlices;
+  private long commitMs;
 
   /** When a tick last left nothing overdue. */
   private long caughtUpMs = Long.MIN_VALUE / 2;
@@ -136,7 +144,29 @@ final class Ticker {
       if (++ticks % ticksInCheck == 0) {
         tick.setCheck(partition.nextCheck().setSeed(loop.random().nextLong()).setLeader(server));
       }
+      // What is proposed last goes first, so the slices find all that this tick makes due.
+      addSlices(elapsedMs, tick.getGraceMs());
       propose(tick);
+    }
+  }
+
+  /**
+   * Where commits are slow, ticks are few. So each brings its share of the slices that are left,
+   * and a mass expiry ends in time whatever its size.
+   */
+  private void addSlices(int elapsedMs, int graceMs) {
+    long leftMs = Math.max(SHORTEST_EXPIRY_MS, gentleUntilMs() - loop.nowMs());
+    int owed = partition.slicesDueIn(unansweredMs + elapsedMs - graceMs) - unansweredSlices;
+    Commands slice =
+        Commands.newBuilder()
+            .setTickMs(0)
+            .setGraceMs(graceMs)
+            .setWallMs(loop.wallMs())
+            .setLeaseMs(leaseMs)
+            .build();
+    for (long n = owed * Math.min(elapsedMs, leftMs) / leftMs; n > 0; n--) {
+      unansweredSlices++;
+      leadership.propose(EntryLayout.encode(slice, List.of()), _ -> unansweredSlices--);
     }
   }
 
@@ -151,6 +181,7 @@ final class Ticker {
 
   private void answered(int elapsedMs, long tookMs) {
     unansweredMs -= elapsedMs;
+    commitMs = tookMs;
     if (!partition.hasOverdue()) {
       caughtUpMs = loop.nowMs();
     } else if (unansweredMs == 0) {
@@ -172,6 +203,11 @@ final class Ticker {
   }
 
   private boolean isGentle() {
-    return loop.nowMs() - caughtUpMs < leaseMs / GENTLE_PARTS_OF_LEASE;
+    return loop.nowMs() < gentleUntilMs();
+  }
+
+  /** It takes one commit to learn of a mass expiry, and another to end it. */
+  private long gentleUntilMs() {
+    return caughtUpMs + leaseMs / GENTLE_PARTS_OF_LEASE - 2 * commitMs;
   }
 }

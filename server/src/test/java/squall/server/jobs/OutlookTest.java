@@ -86,6 +86,23 @@ final class OutlookTest {
   }
 
   @Test
+  void aJobWhoseMachineHasDiedIsNoStraggler() {
+    String sweep = desk.submit(array("1-12"));
+    List<Lease> leases = desk.lease(12);
+    keep(leases, 2_000);
+    desk.end(leases.subList(2, 12), _ -> "");
+
+    keep(leases.subList(0, 1), 24_000);
+
+    Sweep read = desk.sweep(sweep);
+    assertThat(read.getRunning()).isEqualTo(2);
+    assertThat(read.getOutlook().getStragglers()).isEqualTo(1);
+    assertThat(stragglers(sweep, 0).getJobsList())
+        .map(Straggler::getId)
+        .containsExactly(leases.getFirst().getJobId());
+  }
+
+  @Test
   void stragglersOfAllPartitionsAreListedWorstFirstAndPutOffTheForecast() {
     String sweep =
         desk.submit(

@@ -11,9 +11,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.ActRequest;
 import squall.api.CompleteRequest;
@@ -222,9 +222,9 @@ final class UpdateTest {
   }
 
   /** The lane that a job has left seems as old as that job until its next grant. */
-  @Test
-  @Tag("known-issue")
-  void noYoungerJobOvertakesAfterAnUpdate() {
+  @ParameterizedTest
+  @EnumSource(names = {"VERB_UPDATE", "VERB_CANCEL", "VERB_HOLD"})
+  void noYoungerJobOvertakesAfterAnotherHasLeft(Verb verb) {
     // Age is exact only within a partition.
     TestCluster one = new TestCluster(1, 1, 1, TestCluster.DEFAULTS);
     List<String> ids = new ArrayList<>();
@@ -233,19 +233,21 @@ final class UpdateTest {
       ids.add(one.call(one.front(0).jobs()::submit, request.build()).getIds(0));
       one.advance(1_000);
     }
-    var update = ActRequest.newBuilder().setVerb(Verb.VERB_UPDATE).setSelector(id(ids.get(0)));
-    one.call(one.front(0).jobs()::act, update.setChanges(changes().putRequire("a", "b")).build());
+    var act = ActRequest.newBuilder().setVerb(verb).setSelector(id(ids.get(0)));
+    if (verb == Verb.VERB_UPDATE) {
+      act.setChanges(changes().putRequire("a", "b"));
+    }
+    one.call(one.front(0).jobs()::act, act.build());
     one.advance(1_000);
 
     var pull = LeaseRequest.newBuilder().setWorker("w").setSlots(1).build();
-    String first = one.call(one.front(0).leases()::acquire, pull).getLeases(0).getJobId();
-
-    assertThatThrownBy(() -> assertThat(first).as("the first to start").isEqualTo(ids.get(1)))
-        .hasMessageContaining("the first to start");
+    for (String id : ids.subList(1, 3)) {
+      assertThat(one.call(one.front(0).leases()::acquire, pull).getLeases(0).getJobId())
+          .isEqualTo(id);
+    }
   }
 
   @Test
-  @Tag("known-issue")
   void theForecastKnowsOfALongerTimeoutForSomeJobs() {
     String sweep = fleet.sweep(job("q", 1).setTimeoutMs(25_000), 40);
     List<Lease> leases = new ArrayList<>();
@@ -261,12 +263,10 @@ final class UpdateTest {
     long afterSomeMs = latestFinishMs(sweep);
 
     update(id(sweep), changes().setTimeoutMs(FOR_EVER_MS));
-    cluster.advance(2_000);
     long afterAllMs = latestFinishMs(sweep);
 
     assertThat(afterSomeMs).isPositive();
-    assertThatThrownBy(() -> assertThat(afterAllMs - afterSomeMs).as("gap").isLessThan(20_000))
-        .hasMessageContaining("gap");
+    assertThat(afterSomeMs).isBetween(afterAllMs - 1_000, afterAllMs + 1_000);
   }
 
   @Test

@@ -1,7 +1,6 @@
 package squall.server.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.server.jobs.Desk.array;
 import static squall.server.jobs.Desk.assertRefused;
 import static squall.server.jobs.Desk.id;
@@ -9,7 +8,8 @@ import static squall.server.jobs.Desk.job;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Tag;
+import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -37,6 +37,7 @@ class CircularRerunsTest {
     String other = passedSweep(size);
 
     List<String> reruns = together(rerun(one, other), rerun(other, one));
+    depot.cluster.advance(10_000);
     passAll();
 
     List<Job> jobs = reruns.stream().map(it -> desk.get(it + ":" + size)).toList();
@@ -45,20 +46,37 @@ class CircularRerunsTest {
   }
 
   @Test
-  void aRepeatedCallEndsACircleThatItsFirstServerCouldNotCheck() {
-    Circle circle = closeACircleUnchecked();
-
-    var _ = depot.cluster.call(depot.cluster.front(0).jobs()::rerun, circle.laterCall());
-
-    assertEnds(circle.earlier());
+  void suchACircleEndsThoughTheCallIsNeverRepeated() {
+    assertEnds(closeACircleUnchecked());
   }
 
   @Test
-  @Tag("known-issue")
-  void suchACircleEndsThoughTheCallIsNeverRepeated() {
-    Circle circle = closeACircleUnchecked();
+  void andThoughNoLeaderCanCheckItUntilOthersLead() {
+    TestCluster cluster = depot.cluster;
+    String one = passedSweep(1);
+    String other = passedSweep(1);
+    List<String> reruns = together(rerun(one, other), rerun(other, one));
+    IntStream.range(0, 3).forEach(server -> cluster.setBlind(server, true));
+    cluster.advance(60_000);
 
-    assertThatThrownBy(() -> assertEnds(circle.earlier())).hasMessageContaining("JOB_STATE_QUEUED");
+    cluster.moveLeaders();
+    IntStream.range(0, 3).forEach(server -> cluster.setBlind(server, false));
+
+    reruns.forEach(this::assertEnds);
+  }
+
+  @Test
+  void aRerunThatMerelyWaitsIsCheckedOnceAndLeftAlone() {
+    String one = passedSweep(1);
+    String other = desk.submit(array("1").setJob(build));
+    int idle = queriesInAMinute();
+    String rerun = desk.call(JobsService::rerun, rerun(one, other)).getId();
+
+    assertThat(queriesInAMinute()).isGreaterThan(idle);
+    assertThat(queriesInAMinute()).isLessThanOrEqualTo(idle);
+    passAll();
+    passAll();
+    assertThat(desk.get(rerun + ":1").getState()).isEqualTo(JobState.JOB_STATE_SUCCEEDED);
   }
 
   @Test
@@ -68,6 +86,7 @@ class CircularRerunsTest {
     String third = passedSweep(1);
 
     List<String> reruns = together(rerun(second, first), rerun(third, second));
+    depot.cluster.advance(10_000);
     passAll();
     passAll();
 
@@ -87,10 +106,11 @@ class CircularRerunsTest {
         .contains("wait for itself");
   }
 
-  private record Circle(String earlier, RerunRequest laterCall) {}
-
-  /** The later rerun commits, but its server reads nothing more for that call, as if it died. */
-  private Circle closeACircleUnchecked() {
+  /**
+   * The later rerun commits, but its server reads nothing more for that call, as if it died. Gives
+   * the earlier rerun.
+   */
+  private String closeACircleUnchecked() {
     TestCluster cluster = depot.cluster;
     String one = passedSweep(1);
     // Its second job keeps the earlier rerun waiting until the circle is closed.
@@ -106,9 +126,17 @@ class CircularRerunsTest {
     assertThat(later).isNotDone();
     cluster.setBlind(1, true);
     cluster.advance(60_000);
-    assertThat(later).isCompletedExceptionally();
+    assertThat(later).isDone();
     cluster.setBlind(1, false);
-    return new Circle(earlier, request);
+    return earlier;
+  }
+
+  private int queriesInAMinute() {
+    IntSupplier queries =
+        () -> IntStream.range(0, 4).map(it -> depot.cluster.partition(it).queries()).sum();
+    int before = queries.getAsInt();
+    depot.cluster.advance(60_000);
+    return queries.getAsInt() - before;
   }
 
   private void assertEnds(String rerun) {

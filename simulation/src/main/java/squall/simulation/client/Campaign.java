@@ -33,6 +33,9 @@ public final class Campaign {
   private static final List<Integer> FAIL_PERCENTS =
       List.of(0, 0, 0, 0, 0, 0, 0, 0, 0, 40, 40, 100);
 
+  /** The memory of a job that may grow, at first. No other job asks for any. */
+  static final int FIRST_MIB = 100;
+
   private static final int LONGEST_RUN_MS = 4_000;
 
   /** Of one submission. Each holds its slot for seconds. */
@@ -275,7 +278,9 @@ public final class Campaign {
       }
     }
     if (jobs < SPREAD && !spec.getAtMostOnce() && stage.oneIn(8)) {
-      spec.setMemoryMib(100).setMemoryUpToMib(700).putEnv(Script.NEEDS, "" + stage.between(1, 700));
+      spec.setMemoryMib(FIRST_MIB)
+          .setMemoryUpToMib(700)
+          .putEnv(Script.NEEDS, "" + stage.between(1, 700));
     }
     return spec.setPreempt(stage.oneIn(3)).build();
   }

@@ -137,7 +137,7 @@ public final class Steerer {
     Selector target = anyTarget(receipt);
     List<String> ids =
         receipt.ids().contains(target.getId()) ? List.of(target.getId()) : receipt.ids();
-    int memoryMib = ++keys;
+    int memoryMib = Campaign.FIRST_MIB + ++keys;
     ActRequest.Builder request = OwnJobs.action(Verb.VERB_UPDATE, target).setKey("act-" + keys);
     request.getChangesBuilder().setMemoryMib(memoryMib);
     stage.trace().note("asks to update %s%s", target.getId(), target.getQueue());

@@ -20,8 +20,8 @@ import squall.worker.lease.HeldLease;
 
 /**
  * Keeps this machine's failures provisional until it is known whether they are its own fault. One
- * stands once the machine passes like work that began no earlier, once the fleet's rate of failure
- * explains it ({@link TrackRecord}), or once {@link SecondRuns} sees no point in more runs
+ * stands once the machine passes like work that began no earlier, or just before if the fleet's
+ * rate explains it ({@link TrackRecord}), or once {@link SecondRuns} sees no point in more runs
  * elsewhere. It is erased only if there is first enough {@link Evidence} from its own kind of work.
  */
 public final class Blame {
@@ -31,12 +31,9 @@ public final class Blame {
   /** By then its slot has its sweep's next job. A lone job's submitter may be watching. */
   private static final long NEXT_JOB_MS = 1_000;
 
-  /**
-   * A job that has relapsed so often, over so long, is not kept for a conviction that is far off.
-   */
+  /** A job that has relapsed so often, over an hour, is not kept for a far-off conviction. */
   private static final int MOST_ROUNDS = 4;
 
-  private static final long ROUNDS_MS = 180_000;
   private static final long REVIEW_MS = 250;
   private static final long ASK_AGAIN_MS = 3_000;
   private static final long LONGEST_SILENCE_MS = 15_000;
@@ -157,7 +154,7 @@ public final class Blame {
       open().forEach(it -> it.notePass(lease));
       open().filter(it -> it.isVouchedForBy(lease)).toList().forEach(this::stand);
     }
-    record.onPass(lease);
+    record.onPass(lease, scheduler.nowMs());
     clearRecords(lease.kind);
   }
 
@@ -199,21 +196,23 @@ public final class Blame {
   }
 
   /**
-   * It goes by the fleet's rate as last heard, and only decides whether to ask the servers. Any
-   * other failure is open only while {@link #mayGetCompany}.
+   * It only decides whether to ask the servers. Any other failure is open only while {@link
+   * #mayGetCompany}.
    */
   private boolean isDoubtful(ProvisionalFailure failure) {
     failure.doubtful |=
-        quarantine.isOn() || failure.isCheapToRepeat() || records.isInDoubt(failure.lease.kind);
+        quarantine.isOn()
+            || failure.isCheapToRepeat()
+            || records.hasFailedSeveral(failure.lease.kind);
     return failure.doubtful;
   }
 
   /**
-   * Whether the machine fails that work no more often than the fleet does. That does not settle a
-   * job which other machines have failed, since they may all have broken together.
+   * Whether it began with a job that passed, and the machine fails no more often than the fleet.
+   * That does not settle a job which other machines have failed: they may have broken together.
    */
   private boolean isExplained(ProvisionalFailure failure) {
-    return (!failure.isCheapToRepeat() || records.isWithinChance(failure.lease.kind))
+    return records.isWithinChance(failure.lease.kind)
         && !records.isInDoubt(failure.lease.kind)
         && !quarantine.isOn()
         && !isRefuted()
@@ -289,8 +288,10 @@ public final class Blame {
                 && (record.passedLast || running.outlast(failure)),
             isRefuted(),
             records.isInDoubt(kind),
+            record.gotOnElsewhereSince(nowMs - failure.surelyOutlastMs()),
             !isAlone || restraint.hasBars(),
             records.waitedInVainMs(kind),
+            Math.max(0, nowMs - record.lateSinceMs),
             quarantine.isProven());
     long patienceMs = isExplained(failure) ? 0 : SecondRuns.patienceMs(failure, machine, nowMs);
     if (nowMs - failure.waitsSinceMs >= patienceMs) {
@@ -392,7 +393,7 @@ public final class Blame {
     for (ProvisionalFailure failure : refuted) {
       if (jobs * MOST_ROUNDS < enough
           && failure.rounds >= MOST_ROUNDS
-          && failure.endedAtMs - failure.firstEndedAtMs > ROUNDS_MS) {
+          && failure.endedAtMs - failure.firstEndedAtMs > SecondRuns.LONGEST_MS) {
         stand(failure);
       } else if (allReturn && failure.finding.getStage() == Stage.STAGE_PASSED) {
         take(failure, Step.STEP_RETURN);
@@ -477,6 +478,7 @@ public final class Blame {
     reports.post(failure);
     if (nowMs >= failure.askAtMs && needsFindings(failure, nowMs)) {
       failure.askAtMs = nowMs + ASK_AGAIN_MS;
+      failure.onAsked(nowMs);
       inquiries.add(failure.inquiry(restraint.isSuspected()));
     }
   }

@@ -11,8 +11,11 @@ import squall.worker.lease.HeldLease;
 
 /** An attempt that failed here, from its end until the servers know whether it counts. */
 final class ProvisionalFailure {
-  /** A failure that took longer costs too much to run again, unless its machine is in doubt. */
+  /** A failure that took longer costs too much to run again, unless it is one of several. */
   static final long QUICK_MS = 60_000;
+
+  /** An inquiry that goes unanswered for longer has met an outage. */
+  private static final long OUTAGE_MS = 2_000;
 
   private static final long LONG_AGO = Long.MIN_VALUE / 2;
 
@@ -53,8 +56,13 @@ final class ProvisionalFailure {
   /** Since when no machine has been found to run it. */
   long waitsSinceMs = Long.MAX_VALUE;
 
-  long sawOthersAtMs = LONG_AGO;
-  long sawLikeWorkAtMs = LONG_AGO;
+  /** Since when no other machine has fitted it, and whether one may only be reconnecting. */
+  long aloneSinceMs = Long.MAX_VALUE;
+
+  boolean mayHaveOthers;
+
+  private long unansweredSinceMs = Long.MAX_VALUE;
+  private long sawLikeWorkAtMs = LONG_AGO;
 
   ProvisionalFailure(HeldLease lease, AttemptResult ending, long nowMs) {
     this.lease = lease;
@@ -91,12 +99,21 @@ final class ProvisionalFailure {
     otherWorkPassed = before.otherWorkPassed;
   }
 
+  void onAsked(long nowMs) {
+    unansweredSinceMs = Math.min(unansweredSinceMs, nowMs);
+  }
+
   void hear(Finding news, long nowMs) {
     boolean same =
         news.getStage() == finding.getStage() && news.getFailedOn() == finding.getFailedOn();
-    waitsSinceMs = same ? Math.min(waitsSinceMs, nowMs) : nowMs;
+    // No machine could take the job while the servers were away, so that time is no wait for one.
+    long awayMs = nowMs - unansweredSinceMs > OUTAGE_MS ? nowMs - unansweredSinceMs : 0;
+    unansweredSinceMs = Long.MAX_VALUE;
+    waitsSinceMs = same ? Math.min(waitsSinceMs, nowMs - awayMs) + awayMs : nowMs;
     finding = news;
-    sawOthersAtMs = isWaiting() && news.getOthers() > 0 ? nowMs : sawOthersAtMs;
+    boolean isAlone = isWaiting() && news.getOthers() == 0;
+    aloneSinceMs = isAlone ? Math.min(aloneSinceMs, nowMs - awayMs) + awayMs : Long.MAX_VALUE;
+    mayHaveOthers |= news.getOthers() > 0 || awayMs > 0;
     sawLikeWorkAtMs = news.getLikeWorkGetsOn() ? nowMs : sawLikeWorkAtMs;
   }
 
@@ -142,7 +159,7 @@ final class ProvisionalFailure {
     return (step == Step.STEP_RETURN || finding.getStage() == Stage.STAGE_RETURNING) && !isPaused();
   }
 
-  /** Then it is worth a second run even before its machine is in doubt. */
+  /** Then it is worth a second run even as its machine's first failure. */
   boolean isCheapToRepeat() {
     boolean isQuick = ranMs < QUICK_MS && ending.outcome() != Outcome.OUTCOME_TIMEOUT;
     return !getsNoSecondRun() && (isQuick || lease.isSecondRun);

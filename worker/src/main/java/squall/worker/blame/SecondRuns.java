@@ -33,8 +33,10 @@ final class SecondRuns {
    * @param sound it has just passed or is getting on with like work, and has failed no other
    * @param refuted a job that it failed has passed elsewhere
    * @param inDoubt it fails that work far more often than the fleet does
+   * @param outdone like work has lately got on elsewhere, and has not passed here since
    * @param othersOpen it has other provisional failures of like work, or is barred from a sweep
    * @param waitedInVainMs the longest of its waits for another machine that have lately run out
+   * @param othersLateMs for how long it has been hearing that a server or a machine is late
    * @param broken it has been found broken, for this work or other
    */
   record Machine(
@@ -42,8 +44,10 @@ final class SecondRuns {
       boolean sound,
       boolean refuted,
       boolean inDoubt,
+      boolean outdone,
       boolean othersOpen,
       long waitedInVainMs,
+      long othersLateMs,
       boolean broken) {}
 
   private SecondRuns() {}
@@ -58,38 +62,43 @@ final class SecondRuns {
     boolean quorum = found.getFailedOn() >= QUORUM;
     if (failure.getsNoSecondRun()
         || found.getFailedOn() >= MOST_MACHINES
-        || (quorum && machine.sound())) {
+        || (quorum && machine.sound() && !found.getHasPassed())) {
       return 0;
     }
     if (machine.broken() && found.getOthers() == 0 && found.getFailedOn() == 1) {
       return UNRELIEVED_MS;
     }
+    boolean refuted = machine.refuted() || found.getHasPassed();
     long patientMs = PATIENT_MS + 2 * failure.ranMs;
-    boolean sawLikeWork = nowMs - failure.sawLikeWorkAtMs < 2 * patientMs;
     boolean suspect =
-        machine.refuted()
+        refuted
             || machine.broken()
-            || (machine.inDoubt() && (machine.othersOpen() || sawLikeWork));
+            || (machine.inDoubt() && (machine.othersOpen() || machine.outdone()));
     boolean lone = !failure.lease.kind.isSweep() && !suspect;
-    if (failure.lease.hasRetryLeft && !failure.lease.isSecondRun && !suspect) {
-      // A second run may keep the retry for a failure of the job's own, but would lack its save.
-      boolean trustsSave = failure.holdsSaveForRetry() && machine.hasPassed();
-      return lone || trustsSave || found.getOthers() == 0 ? 0 : patientMs;
+    // A second run may keep the retry for a failure of the job's own, but would lack its save.
+    boolean mayRetry = failure.lease.hasRetryLeft && !failure.lease.isSecondRun && !suspect;
+    if (mayRetry && (lone || (failure.holdsSaveForRetry() && machine.hasPassed()))) {
+      return 0;
     }
     if (found.getOthers() == 0) {
-      boolean mayReturn = found.getMayMissOthers() || nowMs - failure.sawOthersAtMs < ABSENCE_MS;
-      long absentSinceMs = Math.max(failure.sawOthersAtMs, failure.waitsSinceMs);
-      return mayReturn && !lone ? absentSinceMs - failure.waitsSinceMs + ABSENCE_MS : 0;
+      // Machines may take much longer to give up on a silent server, but they do so only once.
+      if (found.getMayMissOthers() && machine.othersLateMs() < PATIENT_MS && !lone) {
+        return Long.MAX_VALUE;
+      }
+      long absenceMs = found.getMayMissOthers() || failure.mayHaveOthers ? ABSENCE_MS : 0;
+      return lone ? 0 : Math.max(0, failure.aloneSinceMs - failure.waitsSinceMs) + absenceMs;
     }
-    boolean getsOnElsewhere = !lone && sawLikeWork;
-    if (quorum && allFail(found)) {
-      // Whoever runs that work has by then shown that it is sound, and is no longer in doubt.
-      return getsOnElsewhere || machine.refuted() ? ProvisionalFailure.QUICK_MS + patientMs : 0;
+    if (mayRetry) {
+      return patientMs;
     }
-    if (getsOnElsewhere) {
+    if (machine.outdone() && !lone) {
+      // Even if all are in doubt. The one that passed last waits for no other, and so is soon free.
       return Long.MAX_VALUE;
     }
-    if (machine.refuted() || (machine.broken() && !quorum)) {
+    if (quorum && allFail(found)) {
+      return refuted ? ProvisionalFailure.QUICK_MS + patientMs : 0;
+    }
+    if (refuted || (machine.broken() && !quorum)) {
       return LONGEST_MS;
     }
     if (quorum && (lone || !machine.inDoubt()) && !found.getLikeWorkPassed() && !failure.referred) {

@@ -26,6 +26,9 @@ final class TrackRecord {
   /** If a job's neighbours have failed so improbably seldom, their rate replaces the sweep's. */
   private static final double CHANCE_OF_A_CHANGE = CHANCE * CHANCE;
 
+  /** For so long after a pass here, the servers' news of like work may be of that very job. */
+  private static final long ECHO_MS = 3_000;
+
   private static final long NEVER = Long.MIN_VALUE / 2;
 
   /** Jobs that first failed here, in any way, and that no later job has spoken against. */
@@ -45,14 +48,19 @@ final class TrackRecord {
   /** It has passed since it last gave up on a failure. */
   boolean passedLast;
 
+  /** Since when every finding has said that a server or a machine is late. */
+  long lateSinceMs = Long.MAX_VALUE;
+
+  private long passedAtMs = NEVER;
   private long lastPassBeganMs = NEVER;
   private long lastFailureBeganMs = NEVER;
   private double fleetRate;
-  private long fleetPasses = Long.MAX_VALUE;
+  private long fleetPasses;
   private long gotOnElsewhereAtMs = NEVER;
 
-  void onPass(HeldLease lease) {
+  void onPass(HeldLease lease, long nowMs) {
     passedLast = true;
+    passedAtMs = nowMs;
     lastPassBeganMs = Math.max(lastPassBeganMs, lease.command.beganAtMs());
   }
 
@@ -89,7 +97,9 @@ final class TrackRecord {
     if (chanceOfSoFew(found.getNearFailures(), found.getNearPasses()) < CHANCE_OF_A_CHANGE) {
       fleetRate = leastRate(found.getNearFailures(), found.getNearPasses());
     }
-    if (found.getLikeWorkGetsOn() || found.getLikePasses() > fleetPasses) {
+    lateSinceMs = found.getMayMissOthers() ? Math.min(lateSinceMs, nowMs) : Long.MAX_VALUE;
+    boolean getsOn = found.getLikeWorkGetsOn() || found.getLikePasses() > fleetPasses;
+    if (getsOn && nowMs - passedAtMs > ECHO_MS) {
       gotOnElsewhereAtMs = nowMs;
     }
     // A partition that does not answer leaves its passes out.
@@ -117,10 +127,14 @@ final class TrackRecord {
     return atMost;
   }
 
+  /** Whether all its failures began within a second of a job that passed. */
+  boolean beganWithAPass() {
+    return lastFailureBeganMs - lastPassBeganMs < TOGETHER_MS;
+  }
+
   /** So many failures with no pass may come by chance: none on a good build, and at most 17. */
   int explained() {
-    double chance =
-        lastFailureBeganMs - lastPassBeganMs < TOGETHER_MS ? CHANCE_BESIDE_A_PASS : CHANCE;
+    double chance = beganWithAPass() ? CHANCE_BESIDE_A_PASS : CHANCE;
     return fleetRate == 0 ? 0 : (int) (Math.log(chance) / Math.log(fleetRate));
   }
 

@@ -28,10 +28,16 @@ final class TrackRecords {
     return record;
   }
 
-  /** Whether the fleet's rate explains the machine's failures of that work. It has at least one. */
+  /** Whether its failures of that work began with a pass, and the fleet's rate explains them. */
   boolean isWithinChance(WorkKind kind) {
     TrackRecord record = of(kind);
-    return Math.max(1, Math.max(record.failures, allWork.failures)) <= record.explained();
+    return record.beganWithAPass()
+        && Math.max(1, Math.max(record.failures, allWork.failures)) <= record.explained();
+  }
+
+  /** Whether it has failed several jobs in a row, whatever the fleet's rate. */
+  boolean hasFailedSeveral(WorkKind kind) {
+    return Math.max(of(kind).failedRuns, allWork.failedRuns) >= IN_DOUBT;
   }
 
   /** Whether it fails that work far more often than the fleet does. */

@@ -12,7 +12,8 @@ import squall.worker.Scheduler;
  * Keeps one stream open to some server, and moves to another when that one fails.
  *
  * <p>Its timers shrink with the lease. A dead server costs at most a renewal period, a quarter of
- * the lease in patience and a sixth in backoff, which leaves time to get past a second one.
+ * the lease in patience and a sixth in backoff, which leaves time to get past a second one. With
+ * the default lease there is time to get past four.
  */
 public final class Connection {
   static final String NO_ANSWER = "it does not answer.";
@@ -68,6 +69,7 @@ public final class Connection {
   private int refusals;
   private long firstRefusedMs;
   private long leaseMs = 30_000;
+  private long confirmedMs;
   private boolean everHeard;
   private boolean moving;
 
@@ -165,6 +167,7 @@ public final class Connection {
       servers.servedWell(server);
       observer.onNote("Connected to " + server + ".");
     }
+    confirmedMs = scheduler.nowMs();
     failures = 0;
     refusals = 0;
   }
@@ -194,11 +197,17 @@ public final class Connection {
     } else {
       boolean wasInStep = failures == 0 && owner.unhurriedMs() > 0;
       fail(NO_ANSWER);
-      if (wasInStep) {
+      if (wasInStep || leasesAreInDanger()) {
         // Each worker found out by its own renewal, so they are already spread over a period.
         reopening.setIn(0);
       }
     }
+  }
+
+  /** After that they are lost, or an outage has stopped their clock and there is no hurry. */
+  private boolean leasesAreInDanger() {
+    long unconfirmedMs = scheduler.nowMs() - confirmedMs;
+    return owner.holdsLeases() && unconfirmedMs > leaseMs / 3 && unconfirmedMs < leaseMs * 4 / 3;
   }
 
   private void fail(String why) {

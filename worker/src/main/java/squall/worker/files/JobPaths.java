@@ -11,6 +11,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import squall.worker.files.OutputFiles.Mounted;
 import squall.worker.linux.ImageRoot;
 
 /**
@@ -21,7 +22,7 @@ import squall.worker.linux.ImageRoot;
  * @param imageAttempt the attempt's folder, if the job runs in an image, and so has a /tmp of its
  *     own
  */
-record JobPaths(Map<Object, Path> mounts, @Nullable Path imageAttempt) {
+record JobPaths(Map<Object, Mounted> mounts, @Nullable Path imageAttempt) {
   private static final Path TOP = Path.of("/");
 
   /** As in Linux. */
@@ -34,7 +35,7 @@ record JobPaths(Map<Object, Path> mounts, @Nullable Path imageAttempt) {
    * @param onMachine the same for the worker
    * @param input the mounted one that it lies in
    */
-  record Place(Path real, Path onMachine, @Nullable Path input, BasicFileAttributes facts) {}
+  record Place(Path real, Path onMachine, @Nullable Mounted input, BasicFileAttributes facts) {}
 
   /** Null if an absolute path leads nowhere. */
   @Nullable Place follow(Path path) throws IOException {
@@ -130,10 +131,10 @@ record JobPaths(Map<Object, Path> mounts, @Nullable Path imageAttempt) {
         }
         return follow(folder, Files.readSymbolicLink(onMachine));
       }
-      Path input = mounts.get(facts.fileKey());
+      Mounted input = mounts.get(facts.fileKey());
       return input == null
           ? new Place(real, onMachine, folder.input(), facts)
-          : new Place(real, input, input, facts(input));
+          : new Place(real, input.bytes(), input, facts(input.bytes()));
     }
   }
 }

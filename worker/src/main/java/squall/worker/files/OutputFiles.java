@@ -2,7 +2,6 @@ package squall.worker.files;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Maps;
 import java.io.IOException;
@@ -40,6 +39,9 @@ public final class OutputFiles {
     }
   }
 
+  /** Where the bytes of a mounted input lie, and where the times that the job saw. */
+  public record Mounted(Path bytes, Path times) {}
+
   private final Path root;
   private final JobPaths view;
   private final Set<Path> inputs;
@@ -65,11 +67,12 @@ public final class OutputFiles {
    *
    * @param mounts as in {@link JobPaths}
    */
-  public static OutputFiles toStore(Path root, Lease lease, Map<Object, Path> mounts) {
+  public static OutputFiles toStore(Path root, Lease lease, Map<Object, Mounted> mounts) {
     return new OutputFiles(root, lease, mounts, true);
   }
 
-  private OutputFiles(Path root, Lease lease, Map<Object, Path> mounts, boolean followsToInputs) {
+  private OutputFiles(
+      Path root, Lease lease, Map<Object, Mounted> mounts, boolean followsToInputs) {
     this.root = root;
     this.followsToInputs = followsToInputs;
     view = new JobPaths(mounts, lease.getSpec().getImage().isEmpty() ? null : root.getParent());
@@ -86,8 +89,13 @@ public final class OutputFiles {
 
   /** A plain file, which must still lie below {@code root} whenever it is opened. */
   public static LocalFile inside(Path root, Path real, String path) throws IOException {
+    return inside(root, real, real, path);
+  }
+
+  private static LocalFile inside(Path root, Path real, Path dated, String path)
+      throws IOException {
     PosixFileAttributes facts =
-        Files.readAttributes(real, PosixFileAttributes.class, NOFOLLOW_LINKS);
+        Files.readAttributes(dated, PosixFileAttributes.class, NOFOLLOW_LINKS);
     LocalFile.Source source =
         new LocalFile.Source() {
           @Override
@@ -103,7 +111,7 @@ public final class OutputFiles {
 
           @Override
           public FileTime written() throws IOException {
-            return Files.getLastModifiedTime(real, NOFOLLOW_LINKS);
+            return Files.getLastModifiedTime(dated, NOFOLLOW_LINKS);
           }
         };
     boolean executable = facts.permissions().contains(PosixFilePermission.OWNER_EXECUTE);
@@ -215,7 +223,13 @@ public final class OutputFiles {
     if (!Files.isReadable(place.onMachine())) {
       throw new Unfit(path + " may not be read");
     }
-    LocalFile file = inside(requireNonNullElse(place.input(), root), place.onMachine(), path);
+    Mounted input = place.input();
+    Path found = place.onMachine();
+    LocalFile file =
+        input == null
+            ? inside(root, found, path)
+            : inside(
+                input.bytes(), found, input.times().resolve(input.bytes().relativize(found)), path);
     bytes += file.bytes();
     byPath.put(path, file);
     requireFew(byPath.size());

@@ -170,19 +170,18 @@ final class RunningAttempt implements Runner.Events {
       leases.interimVerdicts.onFinally(held, ifLost, begin);
       return;
     }
-    var _ =
-        judge(ifLost)
-            .thenAccept(
-                blamed -> {
-                  AttemptResult troubled = held.verdict();
-                  if (blamed && troubled != null) {
-                    held.decide(Troubles.verdict(held, troubled));
-                    leases.interimVerdicts.onFinally(held, Troubles.verdict(held, ifLost), begin);
-                  } else {
-                    held.stop(Outcome.OUTCOME_RELEASED, held.reason());
-                    begin.run();
-                  }
-                });
+    leases.troubles.whenKnown(
+        judge(ifLost),
+        blamed -> {
+          AttemptResult troubled = held.verdict();
+          if (blamed && troubled != null) {
+            held.decide(Troubles.verdict(held, troubled));
+            leases.interimVerdicts.onFinally(held, Troubles.verdict(held, ifLost), begin);
+          } else {
+            held.stop(Outcome.OUTCOME_RELEASED, held.reason());
+            begin.run();
+          }
+        });
   }
 
   /** Asks only once, so that the finally script and the servers are told the same. */

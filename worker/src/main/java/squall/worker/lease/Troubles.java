@@ -121,15 +121,24 @@ final class Troubles {
     if (!isBlamed.getNow(false)) {
       throttle.onTrouble(trouble, busySlots.getAsInt());
     }
-    var _ =
-        isBlamed.thenAccept(
-            blamed -> {
-              if (blamed) {
-                blame(lease, ending);
-              } else {
-                handBack(lease, ending, trouble);
-              }
-            });
+    whenKnown(
+        isBlamed,
+        blamed -> {
+          if (blamed) {
+            blame(lease, ending);
+          } else {
+            handBack(lease, ending, trouble);
+          }
+        });
+  }
+
+  /** A future would hide what the task throws, and the lease would be renewed for ever. */
+  void whenKnown(CompletableFuture<Boolean> isBlamed, Consumer<Boolean> task) {
+    if (isBlamed.isDone()) {
+      task.accept(isBlamed.join());
+    } else {
+      var _ = isBlamed.thenAccept(blamed -> scheduler.execute(() -> task.accept(blamed)));
+    }
   }
 
   /** What is recorded for a job that is blamed. */

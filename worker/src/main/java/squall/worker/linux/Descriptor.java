@@ -25,6 +25,7 @@ public final class Descriptor implements AutoCloseable {
   private static final int O_NOFOLLOW = Libc.IS_ARM ? 0x8000 : 0x20000;
   private static final int O_PATH = 0x200000;
   private static final int RLIMIT_NOFILE = 7;
+  private static final int F_GETFD = 1;
   private static final int F_SETFL = 4;
   private static final int F_SETOWN = 8;
   private static final int F_SETSIG = 10;
@@ -62,18 +63,24 @@ public final class Descriptor implements AutoCloseable {
     }
   }
 
-  /** Fails unless a few more descriptors can be opened, beyond the highest {@code reserve}. */
+  /** Fails unless more than {@code reserve} descriptors could still be opened. */
   public static void requireSpare(int reserve) throws IOException {
     MemorySegment limit = CHUNK.get();
     Libc.GETRLIMIT.checked(RLIMIT_NOFILE, limit.address());
     long most = limit.get(JAVA_LONG, 0);
-    // The kernel always gives the lowest number that is free.
-    try (Descriptor lowest = new Descriptor(Libc.EVENTFD.call(0, Libc.O_CLOEXEC))) {
-      if (!lowest.isOpen() || lowest.number + reserve >= most) {
-        throw new IOException(
-            "the worker is near its limit of %d open files. Raise ulimit -n".formatted(most));
-      }
+    if (!areFreeBelow(most, reserve + 1)) {
+      throw new IOException(
+          "the worker is near its limit of %d open files. Raise ulimit -n".formatted(most));
     }
+  }
+
+  /** The kernel gives the lowest free number, so the search starts at the top. It opens nothing. */
+  static boolean areFreeBelow(long limit, int count) {
+    int free = 0;
+    for (long number = limit - 1; number >= 0 && free < count; number--) {
+      free += Libc.FCNTL.call(number, F_GETFD) < 0 ? 1 : 0;
+    }
+    return free == count;
   }
 
   /** Opens a file or folder to read. It follows no link, and does not wait if that is a pipe. */

@@ -48,6 +48,7 @@ enum Libc {
   READ,
   SETFSGID,
   SETFSUID,
+  SETXATTR,
   SIGACTION,
   STATFS,
   STATVFS,

@@ -55,8 +55,12 @@ public final class Namespaces extends Restriction {
     OWN_PROCESS_LIST
   }
 
-  /** A file or folder that is seen, read-only, in the place of another. */
-  public record ReadOnly(Path source, Path place) {}
+  /**
+   * A file or folder that is seen, read-only, in the place of another.
+   *
+   * @param stubs give its files other times
+   */
+  public record ReadOnly(Path source, Overlay.@Nullable Stubs stubs, Path place) {}
 
   private final List<ReadOnly> readOnly;
   private final Set<Extra> extras;
@@ -136,7 +140,12 @@ public final class Namespaces extends Restriction {
     // The machine's later mounts still arrive, and ours never leave.
     steps.add(SystemCall.MOUNT, 0, steps.text("/"), 0, MS_REC | MS_SLAVE);
     for (ReadOnly mount : readOnly) {
-      ImageRoot.bind(steps, mount.source(), mount.place());
+      Overlay.Stubs stubs = mount.stubs();
+      if (stubs == null) {
+        ImageRoot.bind(steps, mount.source(), mount.place());
+      } else {
+        stubs.mount(steps, mount.source(), mount.place());
+      }
       ImageRoot.makeReadOnly(steps, mount.place());
     }
     if (image == null) {

@@ -133,9 +133,9 @@ public final class Spawner {
       if (Libc.isMachineError(e.errno)) {
         throw e;
       }
+      boolean inImage = !command.onMachine(Path.of("/")).equals(Path.of("/"));
       if (e.call == SystemCall.EXECVE && e.errno == ENOENT && !refused.contains(program)) {
         Path file = command.onMachine(program);
-        boolean inImage = !command.onMachine(Path.of("/")).equals(Path.of("/"));
         throw new CannotRun(
             Interpreters.explainMissing(file, inImage ? "its image" : "this machine"));
       }
@@ -143,7 +143,9 @@ public final class Spawner {
         case FACCESSAT, EXECVE -> new CannotRun(Libc.describe(e.errno));
         case CHDIR -> new CannotRun(command.folder() + ": " + Libc.describe(e.errno));
         case MKDIRAT, MKNODAT, MOUNT ->
-            e.errno == ENOTDIR ? new CannotRun("its image has a file where a folder must be") : e;
+            e.errno == ENOTDIR && inImage
+                ? new CannotRun("its image has a file where a folder must be")
+                : e;
         default -> e;
       };
     }

@@ -71,7 +71,7 @@ public final class ProcessRunner implements Runner {
       NewlyHiddenPaths.keep(confinement::hiddenElsewhere, supervisor, events);
     }
     CacheSpace space = new CacheSpace(settings.cacheBytes());
-    InputCache inputs = new InputCache(workspace, space);
+    InputCache inputs = new InputCache(workspace, space, confinement.overlay());
     Transfers transfers = new Transfers(loop, servers);
     context =
         new RunnerContext(

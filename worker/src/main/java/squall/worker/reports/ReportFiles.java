@@ -27,11 +27,17 @@ import squall.worker.files.OutputFiles;
  *
  * @param folder the job's, by its real path
  * @param wasGiven whether a file is as the job was given it, and so no report of its own
+ * @param isOldCopy whether it is a copy of an input, whose given time makes it look new
  * @param beganMs a report from before this Unix time was copied or unpacked from an earlier run
  * @param optional the command has failed or skipped its work, so it need have left none
  */
 public record ReportFiles(
-    Lease lease, Path folder, Predicate<LocalFile> wasGiven, long beganMs, boolean optional) {
+    Lease lease,
+    Path folder,
+    Predicate<LocalFile> wasGiven,
+    Predicate<LocalFile> isOldCopy,
+    long beganMs,
+    boolean optional) {
   static final ReportSource OUTPUT = ReportSource.parse(ReportSource.OUTPUT);
 
   /** Archives keep times to one or two seconds. */
@@ -39,6 +45,12 @@ public record ReportFiles(
 
   /** A report that the job has written so far. */
   record Written(CasePlaces.Report report, ReportSource source, LocalFile file) {}
+
+  /** For a job with no inputs. */
+  public ReportFiles(
+      Lease lease, Path folder, Predicate<LocalFile> wasGiven, long beganMs, boolean optional) {
+    this(lease, folder, wasGiven, _ -> false, beganMs, optional);
+  }
 
   /** Takes the file with the job's whole output, and a real folder that it must lie in. */
   public Reading readInto(CaseList cases, Path root, Path output) throws IOException {
@@ -185,7 +197,8 @@ public record ReportFiles(
   /** The file's time of change allows for a clock that was set back. */
   private boolean isStale(LocalFile file) throws IOException {
     var changed = (FileTime) Files.getAttribute(folder.resolve(file.path()), "unix:ctime");
-    return file.written().toMillis() < Math.min(beganMs, changed.toMillis()) - ROUNDING_MS;
+    return file.written().toMillis() < Math.min(beganMs, changed.toMillis()) - ROUNDING_MS
+        || isOldCopy.test(file);
   }
 
   static ByteSource bytes(LocalFile file) {

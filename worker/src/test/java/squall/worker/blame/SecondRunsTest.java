@@ -19,7 +19,7 @@ final class SecondRunsTest {
     var failure = new ProvisionalFailure(new HeldLease(lease), AttemptResult.exited(1, ""), 0);
     failure.hear(
         Finding.newBuilder().setFailedOn(1).setOthers(1).setLikeWorkGetsOn(true).build(), 0);
-    var machine = new SecondRuns.Machine(false, false, false, true, true, 0, false);
+    var machine = new SecondRuns.Machine(false, false, false, true, true, true, 0, 0, false);
 
     long ms = SecondRuns.patienceMs(failure, machine, 0);
 

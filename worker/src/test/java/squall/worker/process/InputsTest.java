@@ -1,6 +1,8 @@
 package squall.worker.process;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static squall.api.Outcome.OUTCOME_CANCELLED;
 import static squall.api.Outcome.OUTCOME_FAILED;
 
@@ -13,11 +15,14 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.Cause;
+import squall.api.File;
 import squall.api.Input;
 import squall.api.JobSpec;
 import squall.api.Lease;
+import squall.api.StoredFile;
 import squall.client.files.FileSets;
 import squall.client.files.LocalFile;
 import squall.worker.AttemptResult;
@@ -52,7 +57,7 @@ class InputsTest extends Bench {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void filesKeepTheirTimesThoughAnotherInputHasTheSameBytes(boolean confined) throws Exception {
+  void filesKeepTheirOrderThoughAnotherInputHasTheSameBytes(boolean confined) throws Exception {
     confine(confined);
     assertThat(outside("mkdir s; echo old > s/sim; echo new > s/main.c")).isTrue();
     for (String older : List.of("sim", "main.c")) {
@@ -60,9 +65,9 @@ class InputsTest extends Bench {
       JobSpec.Builder spec = JobSpec.newBuilder().addInputs(input("fw", "", "main.c", "sim"));
 
       AttemptResult end =
-          run(script("find fw -type f ! -newermt @1001 -printf '%f %T@'").setSpec(spec));
+          run(script("cd fw; for f in *; do find * -newer $f -printf \"$f \"; done").setSpec(spec));
 
-      assertThat(end.output()).startsWith(older + " 1000.500");
+      assertThat(end.output()).isEqualTo(older + " ");
     }
   }
 
@@ -86,15 +91,62 @@ class InputsTest extends Bench {
     for (int job = 0; job < 3; job++) {
       assertThat(run(script(build).setSpec(spec)).output()).isEqualTo("stale\ncurrent\n");
     }
-    assertThat(run(script("stat -c %Y b").setSpec(spec.clearSetupScript())).output())
-        .isEqualTo("1000\n");
     assertThat(store.downloads).hasSize(2);
+  }
+
+  /** Each job starts as soon as the last has built, in a folder of which Squall knows nothing. */
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true"})
+  void soAreTheFilesOfAnyJob(boolean confined, boolean isInput) throws Exception {
+    confine(confined);
+    assertThat(outside("mkdir s; echo 1 > s/source; touch -d @1000 s/source")).isTrue();
+    JobSpec.Builder spec = JobSpec.newBuilder();
+    if (isInput) {
+      spec.addInputs(input("source", "source", "source"));
+    } else {
+      var source = File.newBuilder().setPath("source").setWrittenNs(1_000_000_000_000L);
+      shipped = squall.api.Files.newBuilder().addFiles(source).build();
+      spec.setFilesDigest("d");
+    }
+    String build = "[ source -nt $DIR/built ] && echo stale; echo > $DIR/built";
+    assertThat(outside("touch built")).isTrue();
+
+    for (int job = 0; job < 100; job++) {
+      assertThat(run(script(build).setSpec(spec)).output()).isEqualTo("stale\n");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"cp -p old/r.tap .", "tar -cC old r.tap | tar -x"})
+  void aReportThatIsCopiedFromAnInputWithItsTimeIsStillOld(String copy) throws Exception {
+    String write = "printf '1..1\\nok 1\\n' >";
+    assertThat(outside("mkdir s; " + write + " s/r.tap; touch -d @1000 s/r.tap")).isTrue();
+    var spec = JobSpec.newBuilder().addInputs(input("old", "", "r.tap")).addReports("tap:r.tap");
+
+    AttemptResult end = run(script(copy).setSpec(spec));
+
+    assertThat(end.succeeded()).isFalse();
+    assertThat(end.output()).contains("r.tap is older than the job");
+    assertThat(run(script(write + " r.tap").setSpec(spec)).succeeded()).isTrue();
+  }
+
+  @Test
+  void aLinkedInputIsStoredWithItsBytesAndTheTimeThatTheJobSaw() throws Exception {
+    assertThat(outside("mkdir s; echo one > s/1; touch -d @1000 s/1")).isTrue();
+    Input input = input("v", "", "1");
+    var spec = JobSpec.newBuilder().addInputs(input).addOutputs("out");
+
+    AttemptResult end = run(script("ln -s v/1 out; date -r out +%s%N").setSpec(spec));
+
+    StoredFile stored = end.stored().getFiles().getFiles(0);
+    assertThat(stored.getSha256()).isEqualTo(input.getFiles().getFiles(0).getSha256());
+    assertThat(stored.getWrittenNs() + "\n").isEqualTo(end.output());
   }
 
   @Test
   void noJobSeesItsInputsChangeTheirTimesWhenAnotherStarts() throws Exception {
     assertThat(outside("mkdir s; echo one > s/1")).isTrue();
-    var spec = JobSpec.newBuilder().addInputs(input("v", "", "1")).setSetupScript("true");
+    var spec = JobSpec.newBuilder().addInputs(input("v", "", "1"));
     String watch =
         "was=$(stat -c %y v/1); echo up; until [ -e $DIR/go ]; do sleep 0.05; done;"
             + " [ \"$was\" = \"$(stat -c %y v/1)\" ] && cat v/1";
@@ -104,8 +156,25 @@ class InputsTest extends Bench {
 
     assertThat(first.end().output()).isEqualTo("up\none\n");
     assertThat(second.end().output()).isEqualTo("up\none\n");
-    assertThat(cached()).hasSize(2);
     assertThat(store.downloads).hasSize(1);
+  }
+
+  @Test
+  void jobsThatRunAtOnceShareTheBytesOfAnInput() throws Exception {
+    assumeTrue(
+        runner.describeConfinement().contains("cannot see")
+            && !runner.describeConfinement().contains("own copy"));
+    assertThat(outside("mkdir s; yes | head -c 500000 > s/1")).isTrue();
+    var spec = JobSpec.newBuilder().addInputs(input("v", "1", "1"));
+    String job = "echo up; until [ -e $DIR/go ]; do sleep 0.05; done; cmp v $DIR/s/1";
+    List<Job> jobs =
+        Stream.generate(() -> start(script(job).setSpec(spec)).saying("up")).limit(5).toList();
+
+    assertThat(cachedBytes()).isBetween(500_000L, 600_000L);
+    assertThat(outside("touch go")).isTrue();
+    for (Job each : jobs) {
+      assertThat(each.end().succeeded()).isTrue();
+    }
   }
 
   @Test
@@ -252,30 +321,45 @@ class InputsTest extends Bench {
     for (int index : List.of(1, 2, 1, 3, 1)) {
       assertThat(run(script("head -1 v").setIndex(index).setSpec(spec)).output())
           .isEqualTo(index + "\n");
-      eventually(() -> cached().size() <= 2);
+      eventually(() -> cachedBytes() <= 1 << 20);
     }
     assertThat(store.downloads).hasSize(3);
   }
 
-  @Test
-  void aPassCountsForNothingIfPartOfItsInputWasRemoved() throws Exception {
+  /** The first in the cache holds the bytes, and the last what gives them their times. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aPassCountsForNothingIfPartOfItsInputWasRemoved(boolean fromFirst) throws Exception {
     assertThat(outside("mkdir s; echo one > s/1")).isTrue();
     var lease =
         script("echo up; until [ -e $DIR/go ]; do sleep 0.05; done; ls v")
             .setSpec(JobSpec.newBuilder().addInputs(input("v", "", "1")));
     Job job = start(lease).saying("up");
-    assertThat(outside("chmod u+w %s; rm -f %1$s/1; touch go".formatted(cached().getFirst())))
-        .isTrue();
+    Path input = fromFirst ? cached().getFirst() : cached().getLast();
+    assertThat(outside("chmod u+w %s; rm -f %1$s/1; touch go".formatted(input))).isTrue();
 
     assertThat(job.end().cause()).isEqualTo(Cause.CAUSE_FILES_LOST);
     assertThat(run(lease).output()).isEqualTo("up\n1\n");
+  }
+
+  /** What the cached files take on the disk, or more if one is just being removed. */
+  private long cachedBytes() throws Exception {
+    var du = new ArrayList<>(List.of("du", "-csB1", "/dev/null"));
+    cached().forEach(path -> du.add(path.toString()));
+    return new ProcessBuilder(du)
+        .start()
+        .inputReader(UTF_8)
+        .lines()
+        .mapToLong(line -> Long.parseLong(line.split("\t", -1)[0]))
+        .max()
+        .orElseThrow();
   }
 
   private List<Path> cached() throws IOException {
     try (Stream<Path> folders = Files.walk(dir.resolve("work"), 2)) {
       Path own = folders.toList().getLast();
       try (Stream<Path> entries = Files.list(own)) {
-        return entries.map(it -> it.resolve("input")).filter(Files::exists).toList();
+        return entries.map(it -> it.resolve("input")).filter(Files::exists).sorted().toList();
       }
     }
   }

@@ -448,6 +448,10 @@ public final class Batch {
     return updates == null ? Changes.NONE : updates.ofAll();
   }
 
+  public JobChanges loosestLimits() {
+    return updates == null ? Changes.NONE : updates.loosestLimits();
+  }
+
   public boolean hasRoomFor(JobChanges changes) {
     return updates == null || updates.hasRoomFor(changes);
   }
@@ -926,6 +930,11 @@ public final class Batch {
   /** Without skips. */
   public int passes() {
     return succeeded.getCardinality() - skipped.getCardinality();
+  }
+
+  /** How many jobs have passed a second run, and are yet to be judged. */
+  public int provisionalPasses() {
+    return reviews == null ? 0 : reviews.size() - reviews.unrefuted();
   }
 
   public RoaringBitmap succeeded() {

@@ -145,6 +145,14 @@ public final class Updates {
     return all;
   }
 
+  /** Of those that were for only some jobs, and still hold for any. */
+  JobChanges loosestLimits() {
+    return updates.stream()
+        .filter(one -> !one.whole && !one.jobs.isEmpty())
+        .map(Update::changes)
+        .reduce(Changes.NONE, Changes::looserLimits);
+  }
+
   /** Oldest first. It leaves out the whole ones at the start, which the rerun's header has. */
   List<Inherited> forRerunOf(RoaringBitmap jobs) {
     return updates.stream()

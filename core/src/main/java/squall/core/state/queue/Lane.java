@@ -252,9 +252,14 @@ public final class Lane {
     late.clear();
   }
 
+  /** When the jobs of its first entry were submitted, though they may have left. */
+  public long oldestMs() {
+    LaneEntry first = firstLine().first();
+    return first == null ? 0 : first.getSubmittedMs();
+  }
+
   /** For a server that has the hints of that version, or with 0 none. */
   LaneHint hint(long since) {
-    LaneEntry first = firstLine().first();
     LaneHint.Builder hint = LaneHint.newBuilder();
     if (room != Integer.MAX_VALUE) {
       hint.setSweepRoom(room);
@@ -268,7 +273,7 @@ public final class Lane {
         .setSliceTakers(sliceTakers)
         .setRequeued((int) Math.min(waiting, requeued))
         .setStartable(Math.min(waiting, room))
-        .setOldestMs(first == null ? 0 : first.getSubmittedMs())
+        .setOldestMs(oldestMs())
         .build();
   }
 

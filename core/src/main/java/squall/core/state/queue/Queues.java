@@ -214,6 +214,17 @@ public final class Queues {
     return lanesByQueue.getOrDefault(queue, Set.of()).size();
   }
 
+  /**
+   * Whether a lane that seemed to be from that time is now younger than one that it then came
+   * before. A sweep with lanes of its own takes turns with the others, whatever its age.
+   */
+  public boolean hasFallenBehind(Lane lane, long seemedMs) {
+    return lanesByQueue.getOrDefault(lane.key.getQueue(), Set.of()).stream()
+        .filter(other -> other.key.getPriority() == lane.key.getPriority())
+        .filter(other -> other.key.getSweep() == lane.key.getSweep())
+        .anyMatch(other -> seemedMs <= other.oldestMs() && other.oldestMs() < lane.oldestMs());
+  }
+
   boolean hasLane(LaneKey key) {
     return lanesByKey.containsKey(key);
   }

@@ -472,14 +472,15 @@ public final class Started {
   }
 
   /**
-   * How long its command has been at its present work, or 0 if that does not run. Earlier attempts
-   * count only if it goes on from a checkpoint.
+   * How long its command is known to have been at its present work, or 0 if that does not run. Its
+   * machine may have died since its last renewal. Earlier attempts count only if it goes on from a
+   * checkpoint.
    */
-  public long runningMs(long clockMs) {
+  public long runningMs(ApplyContext now) {
     if (!isRunning() || ranMs() != 0) {
       return 0;
     }
-    return checkpointSequence() == 0 ? clockMs - startedClockMs() : heldMs(clockMs);
+    return new AttemptClock(now).renewedMs(this) + (checkpointSequence() == 0 ? 0 : heldBeforeMs());
   }
 
   /** The attempt in hand, so far. */

@@ -85,6 +85,11 @@ public final class Timers {
     return null;
   }
 
+  /** About how many deadlines are no later than so long from now. Replicas may differ on it. */
+  public int countDueIn(int ms) {
+    return soon.headMap(now.clockMs + ms, true).values().stream().mapToInt(Queue::size).sum();
+  }
+
   private void note(Started job) {
     if (job.deadlineMs() <= horizonMs && job.hasDeadline()) {
       soon.computeIfAbsent(job.deadlineMs(), _ -> new PriorityQueue<>())

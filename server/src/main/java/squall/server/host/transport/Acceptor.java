@@ -21,11 +21,13 @@ import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import squall.api.Frames;
+import squall.server.call.Refusal;
 
 /**
  * Sits on the listening socket. It reads each connection's first bytes, which name its protocol,
@@ -119,7 +121,7 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
     channel.config().setRecvByteBufAllocator(new SocketReads());
     channel.pipeline().addLast(new Arrival(listener, channel));
     var _ = listener.channel().eventLoop().register(channel);
-    connections.opened(channel, listener.channel().eventLoop());
+    connections.opened(channel);
   }
 
   /** With no file left for a connection, accepting would fail again at once. */
@@ -132,6 +134,20 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
 
   private Runnable showedToken(Channel channel) {
     return () -> connections.showedToken(channel);
+  }
+
+  /** Null if there is room for it. */
+  private @Nullable Refusal refusalOf(Channel channel, boolean worker) {
+    if (connections.admits(channel, worker)) {
+      return null;
+    }
+    return worker
+        ? CallGuard.full(connections.workersLimit(), "workers' connections")
+        : CallGuard.full(connections.limit(), "connections");
+  }
+
+  private Supplier<@Nullable Refusal> refusalAsWorkers(Channel channel) {
+    return () -> refusalOf(channel, true);
   }
 
   private static ByteBuf name(String protocol) {
@@ -163,7 +179,7 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
     private final Future<?> timeout;
     private @Nullable Line line;
     private boolean framed;
-    private boolean admitted;
+    private @Nullable Refusal noRoom;
     private boolean moved;
     private boolean turnedAway;
 
@@ -192,7 +208,7 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
       if (line == null && namesItsProtocol()) {
         boolean worker = speaks(WORKER);
         framed = worker || speaks(CLIENT);
-        admitted = connections.admits(channel, worker);
+        noRoom = refusalOf(channel, worker);
         line = !worker ? callers : speaks(NEW_WORKER) ? newWorkers : workers;
         line.handshakes.add(this);
         if (tls == null && !framed && !speaks(HTTP_2)) {
@@ -272,7 +288,8 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
         context.pipeline().remove(this);
         channel.config().setAutoRead(true);
         ClientConnection connection = guard.attachTo(channel);
-        connection.noRoom = admitted ? null : CallGuard.full(connections.limit(), "connections");
+        connection.noRoom = noRoom;
+        connection.noRoomAsWorkers = refusalAsWorkers(channel);
         connection.serverIsNearlyFull = connections::isNearlyFull;
         connection.whenKnown = showedToken(channel);
         serve(connection);

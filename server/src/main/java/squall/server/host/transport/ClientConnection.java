@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import squall.server.call.Refusal;
 import squall.server.host.security.Tokens;
@@ -34,6 +35,9 @@ public final class ClientConnection {
 
   /** Set if it was accepted only to be told that the server has no room for it. */
   @Nullable Refusal noRoom;
+
+  /** Asked at its first worker's call, since a worker may use any protocol. */
+  Supplier<@Nullable Refusal> noRoomAsWorkers = () -> null;
 
   /** Its bytes of each budget. */
   final long[] charged = new long[CallClass.BUDGETS];
@@ -61,8 +65,8 @@ public final class ClientConnection {
   private boolean keepsPosition;
   private LongSupplier protocolBytes = () -> 0;
 
-  /** Of the most important call that it has carried. The accepting thread reads it too. */
-  private volatile int bestRank = NO_RANK;
+  /** Of the most important call that it has carried. */
+  private int bestRank = NO_RANK;
 
   private volatile long unusedFromMs = Long.MAX_VALUE;
   private volatile long busyUntilMs = Long.MIN_VALUE;
@@ -74,11 +78,6 @@ public final class ClientConnection {
     this.loop = loop;
     channel.attr(KEY).set(this);
     channel.closeFuture().addListener(_ -> uncharged().forget(this));
-  }
-
-  static boolean carriesWorkersCalls(Channel channel) {
-    ClientConnection connection = channel.attr(KEY).get();
-    return connection != null && connection.isWorkers();
   }
 
   /** With no call open it soon counts as unused, and a full server gives its place away. */
@@ -195,7 +194,16 @@ public final class ClientConnection {
     return bestRank == CallClass.WORKER.rank;
   }
 
+  /**
+   * Throws a refusal if that makes it a worker's, and workers have all the places that they may.
+   */
   void carries(CallClass callClass) {
+    if (callClass == CallClass.WORKER && !isWorkers()) {
+      noRoom = noRoomAsWorkers.get();
+      if (noRoom != null) {
+        throw noRoom;
+      }
+    }
     if (++countedCalls == BUSY_CALLS) {
       long nowMs = CallLoop.nowMs();
       busyUntilMs = nowMs - countedSinceMs < BUSY_WITHIN_MS ? nowMs + STAYS_BUSY_MS : busyUntilMs;

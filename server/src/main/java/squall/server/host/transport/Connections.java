@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.Channel;
-import io.netty.channel.EventLoop;
 import java.lang.management.ManagementFactory;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -15,12 +14,13 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import squall.platform.real.RocksStore;
+import squall.server.config.Thresholds;
 
 /**
  * Keeps clients' connections clear of the open-file limit. A few more are accepted for a moment, so
- * that they can be told to go elsewhere, or, if they are a worker's, take the place of a caller's.
- * Those that have shown no valid token are bounded by the heap too, and make way for new ones, as
- * do those with no call open. Any thread may call.
+ * that they can be told to go elsewhere. Workers have a share of the places: within it they take
+ * those of callers, and beyond it they get none. Those that have shown no valid token are bounded
+ * by the heap too, and make way for new ones, as do those with no call open. Any thread may call.
  */
 public final class Connections {
   private static final int MAX_OVER_LIMIT = 128;
@@ -55,6 +55,9 @@ public final class Connections {
 
   private final SequencedSet<Channel> maybeCallers = new LinkedHashSet<>();
 
+  /** Admitted, and said or seen to be workers'. The search for an unused one goes round them. */
+  private final SequencedSet<Channel> workers = new LinkedHashSet<>();
+
   /** Admitted, with no valid token so far, and since when. Oldest first. */
   private final SequencedMap<Channel, Long> strangers = new LinkedHashMap<>();
 
@@ -86,56 +89,58 @@ public final class Connections {
     return limit;
   }
 
+  int workersLimit() {
+    return Thresholds.workersAmong(limit);
+  }
+
   boolean isNearlyFull() {
     return admitted.get() > NEARLY_FULL * limit;
   }
 
-  synchronized void opened(Channel channel, EventLoop timers) {
+  synchronized void opened(Channel channel) {
     long nowMs = CallLoop.nowMs();
     Map.Entry<Channel, Long> oldest = strangers.firstEntry();
-    boolean lingers = oldest != null && nowMs - oldest.getValue() > STRANGERS_GRACE_MS;
     if (oldest != null
-        && (strangers.size() >= MAX_STRANGERS || (lingers && admitted.get() >= limit))) {
-      admitted.decrementAndGet();
+        && (strangers.size() >= MAX_STRANGERS
+            || (admitted.get() >= limit && isUnused(oldest.getKey(), nowMs)))) {
       evict(oldest.getKey());
     }
     if (admitted.get() >= limit) {
-      evictUnused(nowMs);
+      evictUnused(known);
     }
     if (admitted.get() < limit) {
-      admitted.incrementAndGet();
-      strangers.put(channel, nowMs);
-      maybeCallers.add(channel);
+      admit(channel);
     } else {
-      if (overLimit.size() >= MAX_OVER_LIMIT) {
-        evict(overLimit.getFirst());
-      }
-      overLimit.add(channel);
-      var _ = timers.schedule(() -> dropIfOverLimit(channel), OVER_LIMIT_FOR_S, SECONDS);
+      turnAway(channel);
     }
     channel.closeFuture().addListener(_ -> closed(channel));
   }
 
-  /**
-   * Whether a connection that has said who it is may stay. A worker takes the oldest caller's
-   * place, but passes over busy ones, which are few and carry most of the calls.
-   */
+  /** Whether a connection that has said who it is may stay. */
   synchronized boolean admits(Channel channel, boolean worker) {
-    if (worker) {
-      maybeCallers.remove(channel);
+    if (workers.contains(channel)) {
+      return true;
     }
-    int mayPass = Math.min(SEARCHED, maybeCallers.size());
-    while (worker && overLimit.contains(channel) && !maybeCallers.isEmpty()) {
-      Channel oldest = maybeCallers.removeFirst();
-      if (ClientConnection.isBusy(oldest) && mayPass-- > 0) {
-        maybeCallers.addLast(oldest);
-      } else if (!ClientConnection.carriesWorkersCalls(oldest)) {
-        overLimit.remove(channel);
-        strangers.put(channel, CallLoop.nowMs());
-        evict(oldest);
+    if (worker && holdsOrAwaitsPlace(channel)) {
+      if (workers.size() >= workersLimit()) {
+        evictUnused(workers);
+      }
+      if (workers.size() >= workersLimit()) {
+        turnAway(channel);
+        return false;
+      }
+      if (overLimit.contains(channel) && admitted.get() >= limit) {
+        evictCaller();
       }
     }
-    return !overLimit.contains(channel) && !closing.contains(channel);
+    if (admitted.get() < limit && overLimit.remove(channel)) {
+      admit(channel);
+    }
+    if (worker && maybeCallers.remove(channel)) {
+      workers.add(channel);
+      return true;
+    }
+    return maybeCallers.contains(channel);
   }
 
   synchronized void showedToken(Channel channel) {
@@ -144,27 +149,78 @@ public final class Connections {
     }
   }
 
-  private void evictUnused(long nowMs) {
-    for (int left = Math.min(SEARCHED, known.size()); left > 0; left--) {
-      Channel next = known.getFirst();
-      known.addLast(next);
-      if (ClientConnection.isUnusedAt(next, nowMs)) {
-        admitted.decrementAndGet();
+  private boolean holdsOrAwaitsPlace(Channel channel) {
+    return maybeCallers.contains(channel) || overLimit.contains(channel);
+  }
+
+  private void admit(Channel channel) {
+    admitted.incrementAndGet();
+    strangers.put(channel, CallLoop.nowMs());
+    maybeCallers.add(channel);
+  }
+
+  /** It stays for long enough to be told so. */
+  private void turnAway(Channel channel) {
+    if (overLimit.contains(channel)) {
+      return;
+    }
+    release(channel);
+    if (overLimit.size() >= MAX_OVER_LIMIT) {
+      evict(overLimit.getFirst());
+    }
+    overLimit.add(channel);
+    var _ =
+        channel
+            .parent()
+            .eventLoop()
+            .schedule(() -> dropIfOverLimit(channel), OVER_LIMIT_FOR_S, SECONDS);
+  }
+
+  /** The oldest, but it passes over busy ones, which are few and carry most of the calls. */
+  private void evictCaller() {
+    int mayPass = Math.min(SEARCHED, maybeCallers.size());
+    while (mayPass-- > 0 && ClientConnection.isBusy(maybeCallers.getFirst())) {
+      maybeCallers.addLast(maybeCallers.getFirst());
+    }
+    if (!maybeCallers.isEmpty()) {
+      evict(maybeCallers.getFirst());
+    }
+  }
+
+  private void evictUnused(SequencedSet<Channel> among) {
+    long nowMs = CallLoop.nowMs();
+    for (int left = Math.min(SEARCHED, among.size()); left > 0; left--) {
+      Channel next = among.getFirst();
+      among.addLast(next);
+      if (isUnused(next, nowMs)) {
         evict(next);
         return;
       }
     }
   }
 
-  /** Closes one whose place has gone to another. */
+  private boolean isUnused(Channel channel, long nowMs) {
+    Long strangerSinceMs = strangers.get(channel);
+    return strangerSinceMs == null
+        ? ClientConnection.isUnusedAt(channel, nowMs)
+        : nowMs - strangerSinceMs > STRANGERS_GRACE_MS;
+  }
+
+  /** Closes one whose place is wanted for another. */
   private void evict(Channel channel) {
-    strangers.remove(channel);
-    maybeCallers.remove(channel);
-    known.remove(channel);
-    overLimit.remove(channel);
+    release(channel);
     closing.add(channel);
     paceAccepting(channel);
     ClientConnection.drop(channel);
+  }
+
+  private void release(Channel channel) {
+    strangers.remove(channel);
+    known.remove(channel);
+    overLimit.remove(channel);
+    if (maybeCallers.remove(channel) || workers.remove(channel)) {
+      admitted.decrementAndGet();
+    }
   }
 
   /** Otherwise a rush takes the files that the store needs, and that stops the server. */
@@ -179,13 +235,9 @@ public final class Connections {
   }
 
   private synchronized void closed(Channel channel) {
-    strangers.remove(channel);
-    maybeCallers.remove(channel);
-    known.remove(channel);
+    release(channel);
     if (closing.remove(channel)) {
       paceAccepting(channel);
-    } else if (!overLimit.remove(channel)) {
-      admitted.decrementAndGet();
     }
   }
 }

@@ -16,11 +16,14 @@ import squall.api.CaseReports;
 import squall.api.Counts;
 import squall.api.Forecast;
 import squall.api.GetSweepRequest;
+import squall.api.JobChanges;
+import squall.api.JobSpec;
 import squall.api.Spread;
 import squall.api.Sweep;
 import squall.api.Usage;
 import squall.core.filter.Fold;
 import squall.core.model.BatchIds;
+import squall.core.model.Changes;
 import squall.core.model.Codecs;
 import squall.core.model.JobId;
 import squall.core.proto.BatchHeader;
@@ -156,7 +159,26 @@ public final class SweepReads {
     return Forecaster.fromEstimates(capacity, runMs, lengths, loop.wallMs(), deadlineMs)
         .or(
             () ->
-                Forecaster.forecast(sweep, capacity, runMs, startedMs, loop.wallMs(), deadlineMs));
+                Forecaster.forecast(
+                    withLoosestLimits(sweep, standing),
+                    capacity,
+                    runMs,
+                    startedMs,
+                    loop.wallMs(),
+                    deadlineMs));
+  }
+
+  /** An update may let some of its jobs run for longer than its own settings say. */
+  private static Sweep.Builder withLoosestLimits(Sweep.Builder sweep, Standing standing) {
+    JobSpec job = sweep.getJob();
+    JobChanges own =
+        JobChanges.newBuilder()
+            .setTimeoutMs(job.getTimeoutColumn().isEmpty() ? job.getTimeoutMs() : 0)
+            .setRetries(job.getRetries())
+            .build();
+    JobChanges loosest =
+        standing.parts().stream().map(Part::getLoosestLimits).reduce(own, Changes::looserLimits);
+    return sweep.clone().setJob(Changes.apply(loosest, job.toBuilder()));
   }
 
   private static Optional<String> missedSaves(Standing standing) {

@@ -29,9 +29,9 @@ import squall.server.jobs.find.Target;
 
 /**
  * Refuses a rerun that would wait for itself. Whatever waits for a sweep waits for its reruns too,
- * so a rerun alone can close a circle. Two that come together may each pass that check, so it is
- * made again once a rerun is saved: the later of the two then sees the other. It runs on the
- * front's loop.
+ * so a rerun alone can close a circle. Two that come together may each pass that check, so {@link
+ * RerunChecks} makes it again once a rerun is saved: the later of the two then sees the other. It
+ * runs on the front's loop.
  */
 final class Cycles {
   /** The search ends there, and finds nothing. */
@@ -58,10 +58,7 @@ final class Cycles {
         : new Cycles(finder, indexes).search(original, awaited);
   }
 
-  /**
-   * Cancels a saved rerun if it waits for itself. A repeated call does so too, since the server of
-   * the first may have died before it could.
-   */
+  /** Cancels a saved rerun if it waits for itself. It is harmless to repeat. */
   static CompletableFuture<?> cancelIfCircular(Finder finder, OutboxRelay relay, String rerun) {
     Target target = Target.of(rerun, finder.partitionCount());
     return Standings.WITH_HEADER

@@ -19,7 +19,6 @@ import squall.core.proto.Order;
 import squall.core.proto.Submit;
 import squall.platform.Loop;
 import squall.server.FrontParts;
-import squall.server.call.Calls;
 import squall.server.chores.OutboxRelay;
 import squall.server.jobs.find.Finder;
 import squall.server.jobs.input.Digest;
@@ -35,7 +34,6 @@ import squall.server.route.Partitions;
  */
 public final class SubmitCalls {
   private final Finder finder;
-  private final OutboxRelay relay;
   private final Loop front;
   private final Admission admission;
   private final Intake intake;
@@ -46,7 +44,6 @@ public final class SubmitCalls {
 
   public SubmitCalls(FrontParts parts, Finder finder, OutboxRelay relay) {
     this.finder = finder;
-    this.relay = relay;
     front = parts.loop();
     admission = new Admission(parts);
     intake = new Intake(parts, finder, relay, admission);
@@ -117,13 +114,7 @@ public final class SubmitCalls {
   }
 
   public Supplier<CompletableFuture<SubmitSweepReply>> rerun(RerunRequest request, Token token) {
-    Supplier<CompletableFuture<SubmitSweepReply>> save = reruns.rerun(request, token);
-    return () ->
-        save.get()
-            .thenCompose(
-                saved ->
-                    Calls.afterSaving(Cycles.cancelIfCircular(finder, relay, saved.getId()))
-                        .thenApply(_ -> saved));
+    return reruns.rerun(request, token);
   }
 
   /** Jobs and sweeps share their keys, so that one key never stands for both. */

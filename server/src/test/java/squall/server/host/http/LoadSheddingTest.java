@@ -19,6 +19,8 @@ import java.util.concurrent.Executors;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.Frames;
 import squall.api.JobRequest;
 import squall.api.JobsGrpc;
@@ -344,6 +346,31 @@ class LoadSheddingTest {
                   return user.call(JobsGrpc.getGetJobMethod(), READ).status().isOk();
                 }
               });
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {WORKER_PROTOCOL, CLIENT_PROTOCOL})
+  void butWorkersNeverShutCallersOutWhicheverProtocolTheySpeak(String protocol) throws IOException {
+    List<FrameClient> workers = new ArrayList<>();
+    try (EchoServer small = new EchoServer(8)) {
+      List<Status> answers = new ArrayList<>();
+      while (workers.size() < 12) {
+        workers.add(new FrameClient(small, protocol, WORKER));
+        answers.add(workers.getLast().call(LeasesGrpc.getWorkMethod(), RENEWAL).status());
+      }
+
+      try (FrameClient user = new FrameClient(small, CLIENT_PROTOCOL, USER)) {
+        assertThat(user.call(JobsGrpc.getGetJobMethod(), READ).status().isOk()).isTrue();
+      }
+      assertThat(answers.subList(0, 7)).allMatch(Status::isOk);
+      assertThat(answers.subList(7, 12))
+          .map(Status::getDescription)
+          .allMatch(why -> why.contains("7 workers' connections"));
+    } finally {
+      for (FrameClient worker : workers) {
+        worker.close();
+      }
     }
   }
 

@@ -38,7 +38,7 @@ class ConnectionsTest {
         Channel channel = new NioSocketChannel(listener, SocketChannel.open());
         var _ = loop.register(channel);
         accepted.add(channel);
-        connections.opened(channel, loop);
+        connections.opened(channel);
       }
       assertThat(accepted).hasSizeLessThan(250);
 

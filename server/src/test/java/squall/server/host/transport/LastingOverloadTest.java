@@ -1,6 +1,7 @@
 package squall.server.host.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -10,15 +11,22 @@ import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import squall.api.JobSpec;
 import squall.api.SubmitRequest;
+import squall.server.TestCluster;
 
 /** Many modest callers together ask for more than the partitions can do. */
 class LastingOverloadTest {
   private static final int SETTLE_S = 8;
   private static final int MEASURE_S = 6;
+
+  // The partitions that need one slow server, as after the loss of a zone, and their time.
+  private static final int SLOW_ONE_IN = 2;
+  private static final int SLOW_MS = 2_500;
 
   @ParameterizedTest
   @ValueSource(ints = {250, 1_000})
@@ -107,6 +115,50 @@ class LastingOverloadTest {
     pass(port, 2, readers);
 
     assertThat(readers.hintsMs.getCount()).isZero();
+  }
+
+  /** Slow calls keep their places for four times the mean entry. See journal/nine-servers.md. */
+  @Test
+  @Tag("known-issue")
+  void oneSlowServerHasNoReadsOfOtherPartitionsRefused() {
+    double refused = partOfReadsRefusedBesideASlowServer(entryMsBesideASlowServer());
+
+    assertThatThrownBy(
+            () -> assertThat(refused).as("the part refused").isLessThanOrEqualTo(1.0 / SLOW_ONE_IN))
+        .hasMessageContaining("the part refused");
+  }
+
+  /** What a real front then tells its port. */
+  private static int entryMsBesideASlowServer() {
+    TestCluster cluster = new TestCluster(1, 3, 18, TestCluster.DEFAULTS);
+    for (int partition = 0; partition < 18; partition += SLOW_ONE_IN) {
+      cluster.partition(partition).setCommitMs(SLOW_MS);
+    }
+    for (int i = 0; i < 600; i++) {
+      var request =
+          SubmitRequest.newBuilder()
+              .setKey("k" + i)
+              .addJobs(JobSpec.newBuilder().addCommand("true"));
+      var _ = cluster.start(cluster.front(0).jobs()::submit, request.build());
+      cluster.advance(10);
+    }
+    return (int) cluster.front(0).entryMs();
+  }
+
+  /** The loop has its share of the calls at 130,000 machines, and could do far more. */
+  private static double partOfReadsRefusedBesideASlowServer(int addedEntryMs) {
+    SimulatedPort port = new SimulatedPort(50_000);
+    Crowd submitters = new Crowd(port, port.submit, 500, 675);
+    Crowd readers = new Crowd(port, port.read, 2, 1_350);
+    port.beatMs = 40;
+    pass(port, 2, submitters, readers);
+
+    port.slowOneIn = SLOW_ONE_IN;
+    port.slowMs = SLOW_MS;
+    port.electionMs = addedEntryMs;
+    pass(port, MEASURE_S, submitters, readers);
+
+    return (double) readers.hintsMs.getCount() / (MEASURE_S * readers.callsPerSecond);
   }
 
   @Test

@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.DefaultChannelId;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import squall.api.Leaders;
 
@@ -46,6 +47,58 @@ class ScarceConnectionsTest {
     assertThat(busy.channel.isOpen()).isFalse();
   }
 
+  @Test
+  void noRushOfWorkersTakesTheCallersLastEighth() {
+    Connections connections = new Connections(80);
+    List<ClientConnection> callers =
+        Stream.generate(() -> caller(connections, 5)).limit(9).toList();
+
+    long workers =
+        Stream.generate(() -> open(connections))
+            .limit(500)
+            .filter(it -> connections.admits(it, true))
+            .count();
+
+    assertThat(workers).isEqualTo(70);
+    assertThat(callers).allMatch(caller -> caller.channel.isOpen());
+    assertThat(connections.admits(open(connections), false)).isTrue();
+    assertThat(connections.open()).isEqualTo(80);
+  }
+
+  @Test
+  void aWorkerThatHasGoneLeavesItsPlaceInTheWorkersShareToAnother() {
+    Connections connections = new Connections(16);
+    List<ClientConnection> workers = Stream.generate(() -> worker(connections)).limit(14).toList();
+    assertThat(connections.admits(open(connections), true)).isFalse();
+
+    workers.get(3).noteOpenCalls(0);
+    var _ = workers.get(5).channel.close();
+
+    assertThat(connections.admits(open(connections), true)).isTrue();
+    assertThat(connections.admits(open(connections), true)).isTrue();
+    assertThat(connections.admits(open(connections), true)).isFalse();
+    assertThat(workers).filteredOn(worker -> worker.channel.isOpen()).hasSize(12);
+    assertThat(connections.open()).isEqualTo(14);
+  }
+
+  @Test
+  void aCallerTakesAPlaceThatWorkersHeldOnlyUntilTheySaidWhoTheyAre() {
+    Connections connections = new Connections(16);
+    List<Channel> rush = Stream.generate(() -> open(connections)).limit(20).toList();
+    Channel caller = open(connections);
+
+    rush.forEach(worker -> connections.admits(worker, true));
+
+    assertThat(connections.admits(caller, false)).isTrue();
+  }
+
+  private ClientConnection worker(Connections connections) {
+    ClientConnection connection = caller(connections, 0);
+    assertThat(connections.admits(connection.channel, true)).isTrue();
+    connection.carries(CallClass.WORKER);
+    return connection;
+  }
+
   private ClientConnection caller(Connections connections, int calls) {
     ClientConnection connection = new ClientConnection(open(connections), loop);
     connection.serverIsNearlyFull = connections::isNearlyFull;
@@ -59,7 +112,7 @@ class ScarceConnectionsTest {
 
   private Channel open(Connections connections) {
     Channel channel = new EmbeddedChannel(listener, DefaultChannelId.newInstance(), true, false);
-    connections.opened(channel, listener.eventLoop());
+    connections.opened(channel);
     return channel;
   }
 }

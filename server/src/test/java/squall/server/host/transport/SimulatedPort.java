@@ -52,8 +52,13 @@ final class SimulatedPort {
   /** What each call takes beyond its work, as in waiting for beats and syncs. */
   int beatMs;
 
-  /** What an election of some partitions adds to the mean time of an entry. */
+  /** What an election, or some slow partitions, add to the mean time of an entry. */
   int electionMs;
+
+  /** If not 0, one call in so many is for a slow server's partitions, and takes so much longer. */
+  int slowOneIn;
+
+  int slowMs;
 
   private final MockTicker clock = Ticker.newMockTicker();
   private final EmbeddedChannel thread = EmbeddedChannel.builder().ticker(clock).build();
@@ -137,13 +142,14 @@ final class SimulatedPort {
     long nowMicros = clock.nanoTime() / 1_000;
     busyUntilMicros = Math.max(busyUntilMicros, nowMicros) + microsPerCall;
     long micros = busyUntilMicros - nowMicros + 1_000L * beatMs;
+    long extraMicros = slowOneIn > 0 && begun++ % slowOneIn == 0 ? 1_000L * slowMs : 0;
     Runnable answer =
         () -> {
           entryMs = micros / 1_000;
           caller.onNext(reply);
           caller.onCompleted();
         };
-    var _ = loop.thread.schedule(answer, micros, MICROSECONDS);
+    var _ = loop.thread.schedule(answer, micros + extraMicros, MICROSECONDS);
   }
 
   private final class Jobs extends JobsGrpc.JobsImplBase {

@@ -1,5 +1,7 @@
 package squall.worker.process.inputs;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
@@ -21,6 +23,8 @@ import squall.client.files.InputFiles;
 import squall.client.files.Transfer;
 import squall.worker.files.Turns;
 import squall.worker.linux.Disk;
+import squall.worker.linux.Namespaces;
+import squall.worker.linux.Overlay;
 import squall.worker.linux.Spawner;
 import squall.worker.process.folders.Manifest;
 import squall.worker.process.folders.Workspace;
@@ -40,44 +44,76 @@ public final class InputCache {
   /** What a file is counted as at least, and so a bound on their number. */
   private static final long LEAST_BYTES = 16 << 10;
 
+  /** An inode, and at most a block for its attributes. */
+  private static final long STUB_BYTES = 4 << 10;
+
   /**
    * A digest is only its submitter's claim, and proves no right to the files. Whoever may submit to
    * a queue may read all that its jobs were given.
    */
   private record Content(String queue, String digest, boolean isFolder, HashCode modesAndTimes) {}
 
-  /** Jobs share copy 0. Each of the others serves one job at a time, which may date it anew. */
+  /**
+   * Jobs share copy 0. Each of the others serves one job at a time, which dates it anew. Those hold
+   * only stubs, if there is an overlay.
+   */
   private record Key(Content content, int copy) {}
+
+  /** What one job has of one input, until it is released. */
+  record Held(Entry bytes, @Nullable Entry stubs) {
+    /** The file or folder whose times the job sees. */
+    Path dated() {
+      return (stubs == null ? bytes : stubs).path();
+    }
+
+    boolean isWhole() {
+      return bytes.isWhole() && (stubs == null || stubs.isWhole());
+    }
+  }
+
+  private interface FileCopier {
+    void copy(Path file, Path copy) throws IOException;
+  }
 
   private final Workspace workspace;
   private final CacheSpace space;
+  private final @Nullable Overlay overlay;
   private final Turns<Content> turns = new Turns<>();
   private final Map<Key, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
 
-  public InputCache(Workspace workspace, CacheSpace space) {
+  public InputCache(Workspace workspace, CacheSpace space, @Nullable Overlay overlay) {
     this.workspace = workspace;
     this.space = space;
+    this.overlay = overlay;
   }
 
   /**
-   * Returns the input, whole, and keeps it until it is released.
+   * Returns the input, whole.
    *
-   * @param alone no other job gets this copy meanwhile, and its files may have any times
+   * @param ownTimes no other job sees the times of {@link Held#dated} meanwhile, which may be any
    */
-  Entry acquire(
-      String queue, InputFiles input, boolean alone, Downloads downloads, Transfer transfer)
+  Held acquire(
+      String queue, InputFiles input, boolean ownTimes, Downloads downloads, Transfer transfer)
       throws IOException {
     Hasher facts = Hashing.sha256().newHasher();
     input.files().forEach(it -> facts.putBoolean(it.getExecutable()).putLong(it.getWrittenNs()));
     Content content = new Content(queue, input.digest(), input.isFolder(), facts.hash());
+    Entry bytes = acquireBytes(content, input, ownTimes && overlay == null, downloads, transfer);
+    try {
+      return new Held(
+          bytes, ownTimes && overlay != null ? acquireStubs(overlay, bytes, input) : null);
+    } catch (IOException | RuntimeException e) {
+      release(bytes);
+      throw e;
+    }
+  }
+
+  private Entry acquireBytes(
+      Content content, InputFiles input, boolean alone, Downloads downloads, Transfer transfer)
+      throws IOException {
     Entry entry = use(content, alone, input);
     try (Turns.Turn _ = turns.take(content, transfer)) {
-      while (!isListed(entry) || (entry.manifest != null && !entry.isWhole())) {
-        // Mending it would hide the loss from the jobs that use it now.
-        unlist(entry);
-        release(entry);
-        entry = use(content, alone, input);
-      }
+      entry = orAnother(entry, input);
       if (entry.manifest == null) {
         fill(entry, input, downloads, transfer);
       }
@@ -88,15 +124,47 @@ public final class InputCache {
     }
   }
 
+  private Entry acquireStubs(Overlay kind, Entry bytes, InputFiles input) throws IOException {
+    Entry stubs = orAnother(use(bytes.key.content(), true, input), input);
+    try {
+      if (stubs.manifest == null) {
+        makeRoom(stubs);
+        Files.createDirectory(stubs.folder);
+        bytes.copyTo(
+            stubs.path(), (file, stub) -> kind.writeStub(stubs.folder, stub, Files.size(file)));
+        stubs.seal();
+      }
+      return stubs;
+    } catch (IOException | RuntimeException e) {
+      release(stubs);
+      throw e;
+    }
+  }
+
+  /** Replaces one that has lost files. Mending it would hide the loss from the jobs that use it. */
+  private Entry orAnother(Entry first, InputFiles input) {
+    Entry entry = first;
+    while (!isListed(entry) || (entry.manifest != null && !entry.isWhole())) {
+      unlist(entry);
+      release(entry);
+      entry = use(first.key.content(), first.key.copy() > 0, input);
+    }
+    return entry;
+  }
+
+  Namespaces.ReadOnly mount(Held input, Path place) {
+    var stubs =
+        input.stubs() == null ? null : new Overlay.Stubs(requireNonNull(overlay), input.dated());
+    return new Namespaces.ReadOnly(input.bytes().path(), stubs, place);
+  }
+
   private void fill(Entry entry, InputFiles input, Downloads downloads, Transfer transfer)
       throws IOException {
     Entry twin = useFilledCopy(entry.key.content());
     try {
-      evict(space.forInputs());
-      requireRoom(entry);
+      makeRoom(entry);
       if (twin != null && twin.isWhole()) {
         twin.copyTo(Files.createDirectory(entry.folder).resolve(CONTENT));
-        date(entry.path(), input, LongUnaryOperator.identity());
       } else {
         input.download(downloads, entry.folder, CONTENT, transfer);
       }
@@ -117,7 +185,8 @@ public final class InputCache {
   }
 
   /** A fetch that cannot end would only fill the disk under the other jobs. */
-  private void requireRoom(Entry entry) throws IOException {
+  private void makeRoom(Entry entry) throws IOException {
+    evict(space.forInputs());
     Path place = entry.folder.resolveSibling("");
     if (Disk.of(place, true).freeBytes() < entry.size) {
       dropUnused();
@@ -127,7 +196,15 @@ public final class InputCache {
     }
   }
 
-  void release(Entry entry) {
+  /** The bytes go last, so that they count as the newest. */
+  void release(Held input) {
+    if (input.stubs() != null) {
+      release(input.stubs());
+    }
+    release(input.bytes());
+  }
+
+  private void release(Entry entry) {
     if (leave(entry)) {
       entry.remove();
     }
@@ -172,7 +249,7 @@ public final class InputCache {
 
   private synchronized @Nullable Entry useFilledCopy(Content content) {
     for (Entry entry : entries.values()) {
-      if (entry.key.content().equals(content) && entry.manifest != null) {
+      if (entry.key.content().equals(content) && entry.manifest != null && !isStubs(entry.key)) {
         entry.users++;
         return entry;
       }
@@ -188,12 +265,18 @@ public final class InputCache {
       entry = entries.get(key);
     }
     if (entry == null) {
-      entry = new Entry(key, workspace.newPath("in"), Math.max(LEAST_BYTES, roomFor(input)), input);
+      long size = isStubs(key) ? STUB_BYTES * input.files().size() : roomFor(input);
+      List<StoredFile> files = isStubs(key) ? List.of() : input.files();
+      entry = new Entry(key, workspace.newPath("in"), Math.max(LEAST_BYTES, size), files);
       entries.put(key, entry);
       space.inputBytes.addAndGet(entry.size);
     }
     entry.users++;
     return entry;
+  }
+
+  private boolean isStubs(Key key) {
+    return overlay != null && key.copy() > 0;
   }
 
   /** Returns whether its folder is now to be removed. */
@@ -220,23 +303,17 @@ public final class InputCache {
     private final Path folder;
     private final long size;
     private final List<CopiedReports.Given> files;
-    private final long newestNs;
     private int users;
     private volatile @Nullable Manifest manifest;
 
-    private Entry(Key key, Path folder, long size, InputFiles input) {
+    private Entry(Key key, Path folder, long size, List<StoredFile> files) {
       this.key = key;
       this.folder = folder;
       this.size = size;
-      files =
-          input.files().stream()
-              .map(it -> CopiedReports.Given.of(it.getSha256(), it.getWrittenNs()))
+      this.files =
+          files.stream()
+              .map(it -> CopiedReports.Given.of(it.getSha256(), it.getBytes(), it.getWrittenNs()))
               .toList();
-      newestNs = files.stream().mapToLong(CopiedReports.Given::writtenNs).max().orElse(0);
-    }
-
-    long newestNs() {
-      return newestNs;
     }
 
     List<CopiedReports.Given> files() {
@@ -275,6 +352,10 @@ public final class InputCache {
 
     /** Also for a job that cannot be given a read-only mount, and could spoil it for all. */
     void copyTo(Path target) throws IOException {
+      copyTo(target, Files::copy);
+    }
+
+    private void copyTo(Path target, FileCopier copier) throws IOException {
       List<Path> paths;
       try (Stream<Path> tree = Files.walk(path())) {
         paths = tree.toList();
@@ -284,7 +365,7 @@ public final class InputCache {
         if (Files.isDirectory(path)) {
           Files.createDirectory(copy);
         } else {
-          Files.setLastModifiedTime(Files.copy(path, copy), Files.getLastModifiedTime(path));
+          copier.copy(path, copy);
         }
       }
       // A folder must be writable to be moved, so the top one's mode is left to its mover.

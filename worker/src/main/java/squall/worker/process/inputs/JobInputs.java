@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -20,10 +21,10 @@ import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import squall.api.Cause;
+import squall.api.FileTimes;
 import squall.api.FileTrees;
 import squall.api.ImageName;
 import squall.api.Input;
-import squall.api.JobSpec;
 import squall.api.Lease;
 import squall.api.Outcome;
 import squall.api.StoredFile;
@@ -32,9 +33,11 @@ import squall.client.files.DamagedObjectException;
 import squall.client.files.Downloads;
 import squall.client.files.FileSets;
 import squall.client.files.InputFiles;
+import squall.client.files.LocalFile;
 import squall.client.files.Transfer;
 import squall.worker.AttemptResult;
 import squall.worker.Trouble;
+import squall.worker.files.OutputFiles;
 import squall.worker.files.Transfers;
 import squall.worker.linux.Disk;
 import squall.worker.linux.Namespaces;
@@ -51,9 +54,9 @@ import squall.worker.process.outputs.Output;
 
 /**
  * What one attempt needs from the store before it can start: its inputs, and a large checkpoint. A
- * confined job gets read-only mounts of the cache, and any other gets copies. A job that may find
- * an earlier build shares no inputs with others, so that they can get {@link GivenTimes}. Lives on
- * the event loop, except where a method says otherwise.
+ * confined job gets read-only mounts of the cache, and any other gets copies. Either way its files
+ * have {@link GivenTimes}, which no other job sees. Lives on the event loop, except where a method
+ * says otherwise.
  */
 public final class JobInputs {
   private static final String CHECKPOINT = "checkpoint";
@@ -67,17 +70,17 @@ public final class JobInputs {
   private final Lease lease;
   private final Output output;
   private final boolean mounts;
-  private final boolean mayFindABuild;
 
   /** The inputs that are to be dated, by where they lie. It is guarded like {@link #entries}. */
   private final Map<Path, InputFiles> toDate = new LinkedHashMap<>();
 
   private volatile @Nullable LongUnaryOperator dating;
+  private volatile long datedAtNs;
 
   /** By name. Only the transfer's thread touches it, until that has ended. */
-  private final Map<String, InputCache.Entry> entries = new LinkedHashMap<>();
+  private final Map<String, InputCache.Held> entries = new LinkedHashMap<>();
 
-  private final Map<Object, Path> mounted = new ConcurrentHashMap<>();
+  private final Map<Object, OutputFiles.Mounted> mounted = new ConcurrentHashMap<>();
 
   /** Holds the checkpoint and the copies until the job has a folder. */
   private @Nullable Path staging;
@@ -98,9 +101,6 @@ public final class JobInputs {
     this.lease = lease;
     this.output = output;
     mounts = context.confinement().isInForce();
-    JobSpec spec = lease.getSpec();
-    mayFindABuild =
-        !spec.getCwd().isEmpty() || !spec.getSetupScript().isEmpty() || !spec.getImage().isEmpty();
   }
 
   public boolean areNeeded() {
@@ -129,10 +129,30 @@ public final class JobInputs {
 
   /** Just before the job's start. Runs one of the callbacks, unless it is closed first. */
   public void date(squall.api.Files shipped, Runnable onReady, Consumer<AttemptResult> onFailed) {
-    if (toDate.isEmpty()) {
+    long files =
+        shipped.getFilesCount() + toDate.values().stream().mapToLong(it -> it.files().size()).sum();
+    if (files == 0) {
       onReady.run();
       return;
     }
+    Runnable then = toDate.isEmpty() ? onReady : () -> dateInputs(shipped, onReady, onFailed);
+    unlessClosedIn(GivenTimes.waitMs(files), then);
+  }
+
+  private void unlessClosedIn(long delayMs, Runnable task) {
+    context
+        .loop()
+        .schedule(
+            delayMs,
+            () -> {
+              if (!closed) {
+                task.run();
+              }
+            });
+  }
+
+  private void dateInputs(
+      squall.api.Files shipped, Runnable onReady, Consumer<AttemptResult> onFailed) {
     Path clock = requireNonNull(staging).resolve("clock");
     MachineHealth.Before before = context.health().before(lease.getJobId());
     transfer =
@@ -145,26 +165,44 @@ public final class JobInputs {
   }
 
   private boolean dateAll(squall.api.Files shipped, Path clock) throws IOException {
-    LongStream ofInputs =
-        toDate.values().stream()
-            .flatMap(it -> it.files().stream())
-            .mapToLong(StoredFile::getWrittenNs);
-    long[] written = LongStream.concat(ofInputs, GivenTimes.of(shipped.getFilesList())).toArray();
-    LongUnaryOperator times = GivenTimes.datingAll(written, clock);
+    long startNs = FileTimes.toNs(Files.getLastModifiedTime(Files.createFile(clock)));
+    LongUnaryOperator times = GivenTimes.dating(written(shipped), startNs);
     for (var input : toDate.entrySet()) {
       InputCache.date(input.getKey(), input.getValue(), times);
     }
+    toDate.clear();
+    datedAtNs = startNs;
     dating = times;
     return true;
+  }
+
+  private LongStream written(squall.api.Files shipped) {
+    return LongStream.concat(
+        toDate.values().stream()
+            .flatMap(it -> it.files().stream())
+            .mapToLong(StoredFile::getWrittenNs),
+        GivenTimes.of(shipped.getFilesList()));
   }
 
   /** For the job's shipped files, which must keep their order among its inputs. */
   public GivenTimes.Rule datingOf(squall.api.Files shipped) {
     LongUnaryOperator ofAll = dating;
-    return startNs ->
-        ofAll != null
-            ? ofAll
-            : GivenTimes.dating(GivenTimes.of(shipped.getFilesList()), startNs, newestNs());
+    return startNs -> ofAll != null ? ofAll : GivenTimes.dating(written(shipped), startNs);
+  }
+
+  /**
+   * Whether a file has the size of one in an input, and the time that this was given, or that time
+   * as tar keeps it. No write of the job's can leave such a time. For any thread.
+   */
+  public boolean haveTheLikeOf(LocalFile copy) {
+    LongUnaryOperator times = dating;
+    long copyNs = FileTimes.toNs(copy.written());
+    return times != null
+        && copyNs < datedAtNs
+        && Streams.stream(files())
+            .filter(it -> it.bytes() == copy.bytes())
+            .mapToLong(it -> times.applyAsLong(it.writtenNs()))
+            .anyMatch(ns -> copyNs == ns || copyNs == ns - ns % 1_000_000_000);
   }
 
   private void onFailed(IOException e, MachineHealth.Before before, Consumer<AttemptResult> then) {
@@ -176,15 +214,7 @@ public final class JobInputs {
     output.note("could not fetch " + fetching + ": " + StoreNotes.reason(e) + ".");
     AttemptResult noRoom =
         AttemptResult.of(Outcome.OUTCOME_RELEASED, 0, output.tail()).withCause(Cause.CAUSE_NO_ROOM);
-    context
-        .loop()
-        .schedule(
-            NO_ROOM_MS,
-            () -> {
-              if (!closed) {
-                then.accept(noRoom);
-              }
-            });
+    unlessClosedIn(NO_ROOM_MS, () -> then.accept(noRoom));
   }
 
   /**
@@ -203,27 +233,18 @@ public final class JobInputs {
 
   /** Where an input lies in the cache. */
   public Path cached(String name) {
-    return requireNonNull(entries.get(name)).path();
+    return requireNonNull(entries.get(name)).bytes().path();
   }
 
   public Map<String, String> digests() {
     Map<String, String> digests = new TreeMap<>();
-    entries.forEach((name, entry) -> digests.put(name, entry.digest()));
+    entries.forEach((name, held) -> digests.put(name, held.bytes().digest()));
     return digests;
   }
 
   /** Once they are fetched, for any thread. */
   public Iterable<CopiedReports.Given> files() {
-    return Iterables.concat(Iterables.transform(entries.values(), InputCache.Entry::files));
-  }
-
-  /** When the newest of the files that the job sees was written, or 0. */
-  private long newestNs() {
-    return entries.entrySet().stream()
-        .filter(input -> !ImageName.isArchive(lease.getSpec().getImage(), input.getKey()))
-        .mapToLong(input -> input.getValue().newestNs())
-        .max()
-        .orElse(0);
+    return Iterables.concat(Iterables.transform(entries.values(), it -> it.bytes().files()));
   }
 
   /** Puts all of it in a new job's folder. */
@@ -238,19 +259,21 @@ public final class JobInputs {
         continue;
       }
       Path place = makeWayFor(folder.work(), input.getKey(), user);
-      InputCache.Entry entry = input.getValue();
+      InputCache.Entry entry = input.getValue().bytes();
       if (staging != null && !mounts) {
         Files.move(staging.resolve(String.valueOf(number++)), place);
         Files.setPosixFilePermissions(place, Files.getPosixFilePermissions(entry.path()));
       } else {
         Path point = entry.isFolder() ? Files.createDirectory(place) : Files.createFile(place);
-        mounted.put(Files.readAttributes(point, BasicFileAttributes.class).fileKey(), entry.path());
+        mounted.put(
+            Files.readAttributes(point, BasicFileAttributes.class).fileKey(),
+            new OutputFiles.Mounted(entry.path(), input.getValue().dated()));
       }
     }
   }
 
   /** The cached inputs, by the file keys of what they are mounted on. For any thread. */
-  public Map<Object, Path> mounted() {
+  public Map<Object, OutputFiles.Mounted> mounted() {
     return mounted;
   }
 
@@ -260,7 +283,7 @@ public final class JobInputs {
     for (var input : entries.entrySet()) {
       Path place = folder.work().resolve(input.getKey()).normalize();
       if (mounts && Files.exists(place) && place.toRealPath().equals(place)) {
-        all.add(new Namespaces.ReadOnly(input.getValue().path(), place));
+        all.add(context.inputs().mount(input.getValue(), place));
       }
     }
     return all;
@@ -271,7 +294,7 @@ public final class JobInputs {
     if (entries.isEmpty() || !mounts) {
       isWhole.accept(true);
     } else {
-      List<InputCache.Entry> used = List.copyOf(entries.values());
+      List<InputCache.Held> used = List.copyOf(entries.values());
       context.supervisor().inspect(() -> used.stream().allMatch(it -> it.isWhole()), isWhole);
     }
   }
@@ -303,15 +326,14 @@ public final class JobInputs {
       fetching = "its input " + input.getName();
       InputFiles files = context.listings().find(lease, input, running);
       neededBytes += InputCache.roomFor(files) * (mounts ? 1 : 2);
-      boolean isDated =
-          mayFindABuild && !ImageName.isArchive(lease.getSpec().getImage(), input.getName());
+      boolean isDated = !ImageName.isArchive(lease.getSpec().getImage(), input.getName());
       String queue = lease.getSpec().getQueue();
-      InputCache.Entry entry =
+      InputCache.Held held =
           context.inputs().acquire(queue, files, isDated && mounts, downloads, running);
-      entries.put(input.getName(), entry);
-      Path place = mounts ? entry.path() : folder.resolve(String.valueOf(entries.size() - 1));
+      entries.put(input.getName(), held);
+      Path place = mounts ? held.dated() : folder.resolve(String.valueOf(entries.size() - 1));
       if (!mounts) {
-        entry.copyTo(place);
+        held.bytes().copyTo(place);
       }
       if (isDated) {
         toDate.put(place, files);

@@ -27,7 +27,7 @@ public record SetupScript(
   public void layOut(Path folder, Path tmp) throws IOException {
     JobUser user = machine.settings().user();
     ShippedFileCache.layOut(
-        files, folder, user, ns -> GivenTimes.dating(GivenTimes.of(files.getFilesList()), ns, 0));
+        files, folder, user, ns -> GivenTimes.dating(GivenTimes.of(files.getFilesList()), ns));
     user.giveAlone(folder);
     user.giveAlone(java.nio.file.Files.createDirectories(tmp));
   }

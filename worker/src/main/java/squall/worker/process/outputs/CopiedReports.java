@@ -35,14 +35,14 @@ public final class CopiedReports {
   private static final Duration TRUE_WITHIN = Duration.ofDays(1);
 
   /** A file that the job was given, and when that was written. */
-  public record Given(long fingerprint, long writtenNs) {
-    public static Given of(String sha256, long writtenNs) {
-      return new Given(fingerprintOf(sha256), writtenNs);
+  public record Given(long fingerprint, long bytes, long writtenNs) {
+    public static Given of(String sha256, long bytes, long writtenNs) {
+      return new Given(fingerprintOf(sha256), bytes, writtenNs);
     }
 
     static Given of(squall.api.File shipped) {
       var sha256 = Hashing.sha256().hashBytes(shipped.getData().asReadOnlyByteBuffer());
-      return of(sha256.toString(), shipped.getWrittenNs());
+      return of(sha256.toString(), shipped.getData().size(), shipped.getWrittenNs());
     }
 
     private boolean wasWrittenAround(LocalDateTime time) {

@@ -243,7 +243,13 @@ public final class JobReports {
   }
 
   private ReportFiles files(boolean optional) {
-    return new ReportFiles(site.lease, site.folder.work(), this::wasGiven, beganMs(), optional);
+    return new ReportFiles(
+        site.lease,
+        site.folder.work(),
+        this::wasGiven,
+        site.inputs::haveTheLikeOf,
+        beganMs(),
+        optional);
   }
 
   /** Without secrets, and without the folders that are this attempt's or this machine's. */

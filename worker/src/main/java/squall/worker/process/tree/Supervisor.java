@@ -33,8 +33,11 @@ public final class Supervisor {
   /** An orphan that has ended looks alive to its job until we reap it. */
   private static final long REAP_MS = 1_000;
 
-  /** Descriptors that no new job may take: for checkpoints, results, /proc and connections. */
-  public static final int SPARE_DESCRIPTORS = 16;
+  /**
+   * Descriptors that no new job may take. Four starts and four removals may be under way, with four
+   * each. The rest are for checkpoints, results, /proc and connections.
+   */
+  public static final int SPARE_DESCRIPTORS = 40;
 
   private static final Duration LONGEST_START = Duration.ofMinutes(1);
 
