@@ -43,6 +43,7 @@ def _parse() -> argparse.Namespace:
     runner.add_argument(
         "--reports", action="store_true", help="add suites that owe failed cases, and --deletes"
     )
+    runner.add_argument("--updates", action="store_true", help="add update and exec, and --deletes")
     runner.add_argument("--dir", type=Path, help="a new folder, in which to keep record and logs")
     commands.add_parser("check", help="check a record again").add_argument("record", type=Path)
     everything = commands.add_parser("all", help="all tests, and a run in each configuration")
@@ -107,11 +108,12 @@ def main() -> int:
         options.faults,
         options.lease_seconds,
         options.seconds,
-        options.deletes or options.fleet or options.files or options.reports,
+        options.deletes or options.fleet or options.files or options.reports or options.updates,
         options.pipelines,
         options.fleet,
         options.files,
         options.reports,
+        options.updates,
     )
     return 0 if _audit(plan, options.dir) else 1
 

@@ -7,6 +7,7 @@ import select
 import ssl
 import time
 from collections.abc import Callable, Iterator
+from contextlib import suppress
 from dataclasses import dataclass
 from http.client import HTTPConnection, HTTPException, HTTPMessage, HTTPSConnection
 from urllib.parse import urlsplit
@@ -160,7 +161,16 @@ def _answer(link: HTTPConnection) -> tuple[int, Json, HTTPMessage]:
 
 def _failed(link: HTTPConnection, failure: Exception) -> tuple[int, Json, HTTPMessage]:
     link.close()
+    _forget_tls_errors()
     return NO_ANSWER, {"message": repr(failure)}, HTTPMessage()
+
+
+def _forget_tls_errors() -> None:
+    """Some Pythons leave a failed write in the thread's queue of OpenSSL errors, and then report it
+    for sound connections (CPython's issue 148594). A refused list of ciphers empties that queue.
+    """
+    with suppress(ssl.SSLError):
+        ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT).set_ciphers("none")
 
 
 def _hung_up(link: HTTPConnection) -> bool:

@@ -13,12 +13,14 @@ from driver.waiting import eventually
 
 from audit.api import is_idle
 from audit.clusters.founded import FoundedCluster, Shape
-from audit.faults.catalogue import inflict, needs_network, needs_relay
+from audit.faults.catalogue import inflict, needs_mounts, needs_network, needs_relay
 from audit.faults.hand import Hand
+from audit.faults.volumes import keep_mounts_apart
 from audit.load.broken_machines import Tester
 from audit.load.campaigns import Capper, Chainer, Holder, Retrier, Triager
 from audit.load.crowd import Crowd, Member
 from audit.load.deleters import Archiver, Deleter
+from audit.load.fixers import Fixer
 from audit.load.followers import CommandFollower, Follower
 from audit.load.hung_tests import Reaper
 from audit.load.integrators import Integrator
@@ -89,14 +91,17 @@ class Plan:
     fleet: bool = False
     files: bool = False
     reports: bool = False
+    updates: bool = False
 
 
 def run(folder: Path, plan: Plan) -> Path:
     """Returns the record."""
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
-    network = Network.apart() if any(map(needs_network, plan.faults)) else None
-    relayed = any(map(needs_relay, plan.faults))
+    relayed = plan.shape.regions or any(map(needs_relay, plan.faults))
+    network = Network.apart() if relayed or any(map(needs_network, plan.faults)) else None
+    if any(map(needs_mounts, plan.faults)):
+        keep_mounts_apart()
     cluster = FoundedCluster(folder, plan.shape, plan.lease_s, network, relayed=relayed)
     with closing(cluster):
         cluster.addresses.positions = True
@@ -155,6 +160,8 @@ def _invite(crowd: Crowd, plan: Plan) -> list[Outsider]:
         kinds += [Builder, Wrecker, Integrator, Integrator]
     if plan.reports:
         kinds += [Bailiff, *[Debtor] * _DEBTORS]
+    if plan.updates:
+        kinds += [Fixer]
     outsiders = [kind(crowd) for kind in kinds]
     for outsider in outsiders:
         crowd.repeat(outsider.step, crowd.winding_down)

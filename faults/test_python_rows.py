@@ -5,7 +5,6 @@ import sys
 from driver.processes import PROJECT
 from driver.waiting import until
 
-from faults.verdicts import KnownIssue
 from faults.workers import WorkerTest
 
 SUBMIT_TWICE = """
@@ -32,7 +31,6 @@ class PythonRowsTest(WorkerTest):
         for key in "night", "new":
             self.assert_that_a_reader_is_taken('test,notes\nusb,"a hub\nor two"\nboot,plain\n', key)
 
-    @KnownIssue("python-refuses-a-last-cell-of-two-lines", "look like rows")
     def test_the_last_cell_may_have_a_line_break(self) -> None:
         self.assert_that_a_reader_is_taken('test,notes\nboot,plain\nusb,"a hub\nor two"\n', "new")
 

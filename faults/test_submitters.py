@@ -1,9 +1,12 @@
 """What Slurm scripts and make find on a worker."""
 
 import os
+from pathlib import Path
 
 from faults.verdicts import KnownIssue
 from faults.workers import WorkerTest
+
+NOBODY = ("setpriv", "--reuid", 65534, "--regid", 65534, "--clear-groups")
 
 
 class SubmittersTest(WorkerTest):
@@ -36,16 +39,60 @@ class SubmittersTest(WorkerTest):
         self.assertIn("saved\n", [self.output(f"{sweep}:{index}") for index in (1, 2)])
 
     def test_make_builds_the_sources_of_an_input_again(self) -> None:
+        self.worker()
         self.check_make("--cwd={build}", "make")
 
-    @KnownIssue("kept-times-mislead-make", "make tests the sources that it was given")
     def test_so_it_does_in_a_folder_that_the_job_finds_by_itself(self) -> None:
+        self.worker()
         self.check_make("--", "make", "-C", "{build}")
 
-    def check_make(self, *words: str) -> None:
-        self.one.squall("store", "set", f"file://{self.host.new_folder('store')}")
+    def test_so_it_does_for_another_users_job(self) -> None:
+        self.worker("--job-user", "nobody")
+        self.check_make("--", "make", "-C", "{build}")
+
+    def test_so_it_does_on_a_worker_that_is_not_root(self) -> None:
+        home = self.open_folder("home")
+        self.worker("--work-dir", home, under=NOBODY, env={"HOME": str(home)})
+        self.check_make("--", "make", "-C", "{build}")
+
+    def test_so_it_does_on_a_containers_disk(self) -> None:
+        self.worker("--work-dir", self.overlay_on(self.host.new_folder("image")))
+        self.check_make("--", "make", "-C", "{build}")
+
+    def test_so_it_does_on_a_disk_that_allows_no_further_overlay(self) -> None:
+        disk = self.overlay_on(self.overlay_on(self.host.new_folder("image")))
+        worker = self.worker("--work-dir", disk)
+        self.check_make("--", "make", "-C", "{build}")
+        self.assertIn("its own copy of its inputs", worker.log)
+
+    @KnownIssue("inputs-are-another-file-system", "the failing test is found")
+    def test_a_search_of_one_file_system_finds_an_inputs_tests(self) -> None:
+        self.one.squall("store", "set", self.open_folder("store").as_uri())
         self.worker()
-        build = self.host.new_folder("build")
+        tests = self.host.new_folder("tests")
+        (tests / "one.test").write_text("false\n")
+
+        def tested(options: str) -> str:
+            suite = f"find . {options} -name '*.test' | xargs -r -n 1 sh"
+            return self.verdict(f"--input=tests={tests}", "--", "sh", "-c", suite)
+
+        self.assertEqual(tested(""), "failed")
+        self.assertEqual(tested("-xdev"), "failed", "the failing test is found")
+
+    def overlay_on(self, lower: Path) -> Path:
+        upper, work, disk = (self.host.new_folder(name) for name in ("upper", "work", "disk"))
+        options = f"lowerdir={lower},upperdir={upper},workdir={work}"
+        self.host.run("mount", "-t", "overlay", "-o", options, "none", disk)
+        return disk
+
+    def open_folder(self, name: str) -> Path:
+        folder = self.host.new_folder(name)
+        folder.chmod(0o777)
+        return folder
+
+    def check_make(self, *words: str) -> None:
+        self.one.squall("store", "set", self.open_folder("store").as_uri())
+        build = self.open_folder("build")
         (build / "Makefile").write_text(
             "test: built\n\tsh built\nbuilt: $(SQUALL_JOB_DIR)/source\n\tcat $< > $@\n"
         )

@@ -1,5 +1,8 @@
 """Workers with the rights and the view that containers give."""
 
+import os
+from pathlib import Path
+
 from faults.workers import WorkerTest
 
 WITHOUT_PTRACE = ("setpriv", "--bounding-set", "-sys_ptrace")
@@ -10,6 +13,15 @@ class RightsTest(WorkerTest):
         worker = self.worker("--job-user", "nobody", under=WITHOUT_PTRACE)
         self.assertEqual(self.output(self.script("id -un")), "nobody\n")
         self.assertIn("Jobs are confined", worker.log)
+
+    def test_a_worker_needs_no_spare_descriptor_to_load_a_class(self) -> None:
+        worker = self.worker()
+        self.output(self.script("true"))
+
+        process = Path(f"/proc/{worker.pid}")
+        words = (process / "cmdline").read_text().split("\0")
+        jars = {Path(jar).resolve() for jar in words[words.index("-cp") + 1].split(":")}
+        self.assertLessEqual(jars, {Path(os.path.realpath(fd)) for fd in process.glob("fd/*")})
 
     def test_in_a_pod_a_job_ranks_above_its_worker_and_sees_the_pods_figures(self) -> None:
         figures = self.host.write("meminfo", "MemTotal: 2097152 kB\n")

@@ -2,6 +2,7 @@
 
 Usage: python3 tools/record_release.py RELEASE/bin/squall PORT OUT.zip
 
+It uses the latest features, so record an earlier release with the script of its own commit.
 The archive holds the folder of a one-server cluster that was killed at work, and two accounts of
 what the release did when it was started on that folder again: calls.json has its answers, and
 verdicts.json has how its worker ended the unfinished jobs. The cluster's tokens open nothing else.
@@ -14,10 +15,13 @@ import shutil
 import subprocess
 import sys
 import tempfile
+import threading
 import time
+import urllib.error
 import urllib.request
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
+from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 from typing import Any
 
@@ -63,12 +67,20 @@ PASSED_CASES = {
     "fullyNamed": True,
 }
 
+# A provider must publish a key. This one is the generator of its curve.
+PUBLIC_KEY = {
+    "kty": "EC",
+    "crv": "P-256",
+    "x": "axfR8uEsQkf4vOblY6RA8ncDfYEt6zOg9KE5RdiYwpY",
+    "y": "T-NC4v4af5uO5-tKfA-eFivOM1drMV7Oy7ZAaDe_UfU",
+}
+
 
 class Release:
     def __init__(self, launcher: str, port: str, home: Path) -> None:
         self.launcher, self.home, self.url = launcher, home, f"http://127.0.0.1:{port}"
         self.calls: list[Json] = []
-        init = ["cluster", "init", f"--dir={home}", f"--server=a=127.0.0.1:{port}"]
+        init = ["cluster", "init", f"--dir={home}", f"--server=a=127.0.0.1:{port}@eu/a"]
         subprocess.run([launcher, *init, "--partitions=1", "--lease=10m"], check=True)
         self.token = (home / "admin.token").read_text().strip()
 
@@ -87,7 +99,7 @@ class Release:
     @contextmanager
     def worker(self, name: str) -> Iterator[None]:
         """A real worker, which hands its jobs back at the end."""
-        words = f"worker --name={name} --slots=64 --label={REAL} --no-confine"
+        words = f"worker --name={name} --slots=64 --label={REAL} --no-confine --price=64"
         with subprocess.Popen([self.launcher, *words.split()], env=self._environment()) as worker:
             try:
                 yield
@@ -128,6 +140,23 @@ class Release:
             reply: Json = json.load(response)
         self.calls.append({"path": path, "body": body, "reply": reply})
         return reply
+
+    def call_as(self, token: str, path: str, body: Json) -> None:
+        """Records only the status of the answer, which may be a refusal."""
+        request = urllib.request.Request(
+            self.url + path, json.dumps(body).encode(), {"Authorization": f"Bearer {token}"}
+        )
+        status = 200
+        try:
+            urllib.request.urlopen(request).close()
+        except urllib.error.HTTPError as refusal:
+            status = refusal.code
+        self.calls.append({"path": path, "body": body, "token": token, "status": status})
+
+    def call_for(self, path: str, *fields: str) -> None:
+        """Records only these fields of the answer, since others change with the clock."""
+        reply = self.call(path)
+        self.calls[-1]["reply"] = {field: reply[field] for field in fields}
 
     def report(self, job: str, verb: str, **fields: object) -> None:
         self.call(f"/v1/jobs/{job}/{verb}", {"epoch": 1, **fields})
@@ -246,9 +275,115 @@ def delete_a_source(release: Release, queue: str) -> str:
 
 
 def hold_a_suite(release: Release, label: str) -> Json:
-    """Leaves a running lease of a job with reports, at a worker with the abilities of 0.5.0."""
+    """Leaves a running lease of a job with reports."""
     release.squall(f"submit --queue {label} --require {label}=yes --report tap:- -- true")
-    return lease_one(release, "old", label, abilities=["ABILITY_REPORTS", "ABILITY_FAILED_CASES"])
+    return lease_one(release, "old", label, abilities=["ABILITY_REPORTS", "ABILITY_OWED_CASES"])
+
+
+def update_jobs(release: Release, queue: str) -> list[str]:
+    """Leaves jobs and a rerun that end as they should only if their updates have been kept."""
+    release.act("HOLD", queue)
+    sweep = release.squall(
+        f"submit --queue {queue} --require wrong=yes --product s=0,600,3 -- sleep {{s}}"
+    )
+    release.squall(f"update {sweep} --require wrong= --require {REAL} --deadline 8h")
+    release.squall(f"update {sweep}:2 --timeout 1s --memory 64M --slots 2")
+    release.squall(f"update {sweep}:3 --timeout 1s --retries 1")
+    release.squall(f"cancel {sweep}:3")
+    return [sweep, release.squall(f"rerun {sweep} --state cancelled --timeout 1h")]
+
+
+def wait_in_two_ways(release: Release, queue: str) -> list[str]:
+    release.act("HOLD", queue)
+    submit = f"submit --queue {queue} --require {REAL} --array 1-2"
+    builds, each = (
+        release.squall(f"{submit} -- true"),
+        release.squall(f"{submit} -- test {{index}} = 1"),
+    )
+    return [builds, each, release.squall(f"{submit} --after {builds} --after-each {each} -- true")]
+
+
+def disturb_jobs(release: Release, queue: str) -> list[str]:
+    """Leaves jobs that were looked into, failed by hand, requeued, or given more memory."""
+    submit = f"submit --queue {queue} --require {REAL}"
+    hangs = ("sh", "-c", '[ "$SQUALL_WORKER" != before ] || exec sleep 600')
+    touched, requeued = (release.squall(f"{submit} --silence 1h --", *hangs) for _ in range(2))
+    grows = '[ "$SQUALL_WORKER" != before ] || { sleep 5; exec python3 -c "$0"; }'
+    hoards = "import time; kept = b'x' * 100_000_000; time.sleep(600)"
+    grown = release.squall(f"{submit} --memory 64M --memory-up-to 1G -- sh -c", grows, hoards)
+    with release.worker("before"):
+        for job in touched, requeued, grown:
+            release.await_all(job, running)
+        release.act("HOLD", queue)
+        release.squall(f"exec {touched} -- true")
+        release.squall(f"fail {touched} --reason Hung")
+        release.squall(f"requeue {requeued} --elsewhere")
+        for job in touched, requeued, grown:
+            release.await_all(job, lambda it: not running(it))
+    return [touched, requeued, grown]
+
+
+def give_orders(release: Release, label: str) -> list[Json]:
+    """Leaves running leases whose worker has yet to hear of an order."""
+    leases = []
+    for order in "requeue --elsewhere", "fail --reason Hung", "update --timeout 2h":
+        job = release.squall(f"submit --queue {label} --require {label}=yes --timeout 1h -- true")
+        leases.append(lease_one(release, "deaf", label))
+        release.squall(order, job)
+    return leases
+
+
+def obey_orders(release: Release, leases: list[Json]) -> None:
+    for lease in leases:
+        job, epoch = lease["jobId"], lease["epoch"]
+        release.call("/v1/leases/renew", {"leases": [{"jobId": job, "epoch": epoch}]})
+        release.report(job, "complete", epoch=epoch, exitCode=0)
+        release.call("/v1/query/count", {"id": job})
+
+
+def give_rights(release: Release, stage: str) -> Callable[[], None]:
+    """Leaves tokens with rights, and a provider with a grant. Returns what tries the tokens."""
+    owner = release.squall(f"token create {stage}-owner --own-only --expires 36500d")
+    lead = release.squall(f"token create {stage}-lead --own-only --may delete,exec")
+    submit = f"submit --queue {stage}-rights --require nobody=yes"
+    own, others = (
+        release.squall(f"{submit} --token {it} -- true") for it in (owner, release.token)
+    )
+    with HTTPServer(("127.0.0.1", 0), Provider) as provider:
+        threading.Thread(target=provider.serve_forever, daemon=True).start()
+        issuer = f"http://127.0.0.1:{provider.server_port}"
+        release.squall(f"sso set --provider {stage} --issuer {issuer} --client squall")
+        provider.shutdown()
+    release.squall(f"sso grant leads --provider {stage} --queue-prefix fw --may waive --expires 1h")
+
+    def try_them() -> None:
+        for token, verb, job in [
+            (owner, "CANCEL", others),
+            (owner, "CANCEL", own),
+            (owner, "DELETE", own),
+            (lead, "DELETE", own),
+        ]:
+            release.call_as(token, "/v1/actions", {"verb": f"VERB_{verb}", "selector": {"id": job}})
+
+    return try_them
+
+
+class Provider(BaseHTTPRequestHandler):
+    """As much of an identity provider as `sso set` tries."""
+
+    def do_GET(self) -> None:
+        issuer = f"http://{self.headers['Host']}"
+        about = {
+            "issuer": issuer,
+            "jwks_uri": f"{issuer}/keys",
+            "subject_types_supported": ["public"],
+        }
+        self.send_response(200)
+        self.send_header("Content-Type", "application/json")
+        self.end_headers()
+        self.wfile.write(
+            json.dumps({"keys": [PUBLIC_KEY]} if self.path == "/keys" else about).encode()
+        )
 
 
 def leave_unfinished(release: Release, stage: str) -> list[str]:
@@ -256,6 +391,9 @@ def leave_unfinished(release: Release, stage: str) -> list[str]:
     return [
         delete_a_source(release, f"{stage}-builds"),
         *fail_cases(release, f"{stage}-suites"),
+        *disturb_jobs(release, f"{stage}-disturbed"),
+        *update_jobs(release, f"{stage}-updated"),
+        *wait_in_two_ways(release, f"{stage}-steps"),
         shut_machines_down(release, f"{stage}-suspects"),
         fail_provisionally(release, f"{stage}-doubts"),
     ]
@@ -328,7 +466,9 @@ def ask(release: Release, sweep: str) -> None:
     release.call("/v1/query/failures", {"selector": {"id": sweep}})
     release.call("/v1/query/list", {"selector": {"queue": "singles"}})
     release.call("/v1/query/actions", {})
-    release.call("/v1/teams")
+    for path in "/v1/teams", "/v1/tokens", "/v1/sso":
+        release.call(path)
+    release.call_for("/v1/cluster", "homeRegion")
     release.call("/v1/jobs", SUBMISSION)
     for queue in ("", "nightly", "later"):
         release.call("/v1/query/count", {"queue": queue})
@@ -360,21 +500,30 @@ def main(launcher: str, port: str, archive: str) -> None:
             unfinished = [lose_leases(release)]
         with release.serving():
             release.squall(f"store set file://{release.home}/store")
+            release.squall("cluster home eu")
             # The first of each is in the saved image, and the second only in the log after it.
             unfinished += leave_unfinished(release, "saved")
             leases = [hold_a_suite(release, "saved")]
+            ordered = give_orders(release, "saved-orders")
+            rights = [give_rights(release, "saved")]
             sweep = work(release)
             with release.holding("nightly", "default", "singles"):
                 unfinished += leave_unfinished(release, "logged")
                 leases.append(hold_a_suite(release, "logged"))
+                ordered += give_orders(release, "logged-orders")
+                rights.append(give_rights(release, "logged"))
         kept = Path(shutil.copytree(release.home, Path(scratch, "kept")))
         with release.serving():
             for name in unfinished:
-                release.jobs(name)
+                if any("result" in job and "index" in job for job in release.jobs(name)):
+                    release.call_for(f"/v1/sweeps/{name}?detail=true", "cost")
             for lease in leases:
                 finish_suite(release, lease)
+            obey_orders(release, ordered)
             ask(release, sweep)
             steer(release)
+            for try_them in rights:
+                try_them()
             (kept / "calls.json").write_text(json.dumps(release.calls, indent=1))
             (kept / "verdicts.json").write_text(json.dumps(judge(release, unfinished), indent=1))
         shutil.make_archive(archive.removesuffix(".zip"), "zip", kept)

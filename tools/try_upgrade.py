@@ -3,6 +3,7 @@
 Usage: TESTED_SQUALL=RELEASE/squall python3 -m tools.try_upgrade
 
 It fails unless the results are all still there, and each running job ends in its first attempt.
+A worker from before 0.4.0 is refused, so it is upgraded too, and its jobs must start once more.
 """
 
 import json
@@ -21,9 +22,12 @@ from driver.waiting import until
 LEASE_S = 30
 RUNNING = 4
 ENDED = 200
+OLDEST_WORKERS = (0, 4, 0)
 
 
-def upgrade(stop: signal.Signals, home: Path, port: int, at_end: ExitStack) -> None:
+def upgrade(
+    stop: signal.Signals, keeps_worker: bool, home: Path, port: int, at_end: ExitStack
+) -> None:
     addresses = {name: f"127.0.0.1:{port + 4 * place}" for place, name in enumerate("abc")}
     folder = InitFolder(home / "cluster", addresses, f"--lease={LEASE_S}s")
     urls = ",".join(f"http://{address}" for address in addresses.values())
@@ -59,11 +63,18 @@ def upgrade(stop: signal.Signals, home: Path, port: int, at_end: ExitStack) -> N
     for server in servers:
         server.command[0] = str(PROJECT / "squall")
         server.start()
-    time.sleep(2 * LEASE_S)
+    if keeps_worker:
+        time.sleep(2 * LEASE_S)
+    else:
+        worker.stop(signal.SIGTERM)
+        worker.command[0] = str(PROJECT / "squall")
+        worker.start({"SQUALL_TOKEN": folder.worker_token})
+        until(lambda: starts.stat().st_size == 2 * RUNNING, 4 * LEASE_S, "the jobs start again")
     may_end.touch()
     squall("wait", running)
 
-    assert starts.stat().st_size == RUNNING, "a job lost its lease, and started again"
+    allowed = RUNNING if keeps_worker else 2 * RUNNING
+    assert starts.stat().st_size == allowed, "a job lost its lease, and started again"
     assert len(before) == ENDED, "the release did not list its results"
     assert results(ended) == before, "the results have changed"
     squall("submit", "--wait", "--", "true")
@@ -71,10 +82,13 @@ def upgrade(stop: signal.Signals, home: Path, port: int, at_end: ExitStack) -> N
 
 def main() -> None:
     run(PROJECT / "squall", "--version", within_s=900)
+    version = run(SQUALL, "--version", within_s=900).stdout.split()[-1]
+    keeps_worker = tuple(map(int, version.split("."))) >= OLDEST_WORKERS
+    fate = "kept their leases" if keeps_worker else "ran again on an upgraded worker"
     for stop in (signal.SIGTERM, signal.SIGKILL):
         with tempfile.TemporaryDirectory() as home, free_ports() as port, ExitStack() as at_end:
-            upgrade(stop, Path(home), port, at_end)
-        print(f"After {stop.name}: {ENDED} results are whole, and {RUNNING} jobs kept their leases")
+            upgrade(stop, keeps_worker, Path(home), port, at_end)
+        print(f"After {stop.name}: {ENDED} results are whole, and {RUNNING} jobs {fate}")
 
 
 if __name__ == "__main__":

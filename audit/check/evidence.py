@@ -151,6 +151,9 @@ def _of_campaigns(history: History) -> dict[str, float]:
         "waivers with a cursor": len(record.noted("waived by cursor")),
         "moves off a slow machine": sum(note.facts["moved"] for note in record.noted("moved test")),
         "requeues by a user": sum(note.facts["requeued"] for note in record.noted("moved test")),
+        "updates": len(record.noted("updated")),
+        "commands run beside a job": len(record.noted("visited")),
+        "of those, to their end": sum(note.facts["whole"] for note in record.noted("visited")),
         "deaths in a finally script": len(record.noted("died in finally")),
         "jobs seen held": sum(any(view.get("held") for _, view in job.views) for job in all_jobs),
         "jobs started after another": sum(bool(job.grants) for job in waiters),
@@ -215,6 +218,10 @@ def _of_servers(history: History) -> dict[str, float]:
         "longest restart with a server away, s": round(max(restarts, default=0), 1),
         "least answered by a starved server, %": round(100 * min(shares, default=0)),
         "server faults": len(history.record.noted("fault")),
+        "power cuts": len(history.record.noted("power cut")),
+        "files that lost writes in them": sum(
+            len(note.facts["lost"]) for note in history.record.noted("power cut")
+        ),
         "positions taken": len(history.record.noted("position")),
         "servers replaced": len(history.record.noted("gone")),
         "calls during a rolling restart": len(list(answers.calls_during_a_roll(history))),

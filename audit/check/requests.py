@@ -3,6 +3,7 @@
 import itertools
 import math
 from dataclasses import dataclass, field
+from functools import cached_property
 
 from audit.record import Call, Json
 
@@ -35,11 +36,11 @@ class Action:
     selector: Json
     calls: list[Call] = field(default_factory=list)
 
-    @property
+    @cached_property
     def start(self) -> float:
         return min(call.start for call in self.calls)
 
-    @property
+    @cached_property
     def done(self) -> float:
         return min((call.end for call in self.calls if call.ok), default=math.inf)
 

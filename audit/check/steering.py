@@ -73,7 +73,8 @@ def changed(history: History) -> Iterator[str]:
             yield f"one key got the answers {counts}: {answers[-1]}"
         if action.verb == "cancel" and answers and history.census is not None:
             ended = [job for job in history.selected(action.selector) if _may_end(action, job)]
-            alone = [job for job in ended if _only_by(job, action.calls)]
+            own = set(map(id, action.calls))
+            alone = [job for job in ended if _only_by(job, own)]
             if not len(alone) <= min(counts) <= len(ended):
                 yield f"it cancelled {len(alone)} to {len(ended)} jobs: {answers[0]}"
 
@@ -84,5 +85,7 @@ def _may_end(cancel: Action, job: Job) -> bool:
     )
 
 
-def _only_by(job: Job, cancels: list[Call]) -> bool:
-    return not job.needs_success and all(call.refused or call in cancels for call in job.cancels)
+def _only_by(job: Job, own_ids: set[int]) -> bool:
+    return not job.needs_success and all(
+        call.refused or id(call) in own_ids for call in job.cancels
+    )

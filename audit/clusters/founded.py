@@ -1,6 +1,7 @@
 """A cluster of `squall cluster init`, made and changed as docs/operations.md says."""
 
 import itertools
+import json
 import re
 import shutil
 import subprocess
@@ -22,6 +23,11 @@ _START_S = 120
 # Of the cluster's ports, the one on which each server listens behind the relay.
 _RELAYED_PORT = 18
 
+_SLOW_ROUND_TRIP_S = 0.7
+# Each has two of the servers' numbers.
+_REGIONS = ("west", "middle", "east")
+_ROUND_TRIPS_S = {("middle", "west"): 0.03, ("east", "west"): 0.06, ("east", "middle"): 0.08}
+
 
 @dataclass(frozen=True)
 class Shape:
@@ -30,6 +36,7 @@ class Shape:
     tls: bool = False
     # 0 leaves it to `cluster init`.
     partitions: int = 0
+    regions: bool = False
 
     @property
     def minority(self) -> int:
@@ -47,6 +54,7 @@ SHAPES = {
     "four-tls": Shape(4, 3, tls=True),
     "five": Shape(5, 5),
     "narrow": Shape(3, 3, partitions=3),
+    "regions": Shape(5, 5, tls=True, regions=True),
 }
 
 
@@ -82,7 +90,7 @@ class FoundedCluster(Cluster):
         founders, numbers = list(range(self.shape.servers)), range(len(self.names))
         made = self._made = InitFolder(
             self.home,
-            {self.names[server]: self._address(server) for server in founders},
+            {self.names[server]: self._place(server) for server in founders},
             *("--lease", f"{self.lease_s}s", "--replicas", self.shape.replicas),
             *(["--tls"] if self.shape.tls else []),
             *(["--partitions", self.shape.partitions] if self.shape.partitions else []),
@@ -105,12 +113,22 @@ class FoundedCluster(Cluster):
     def vacancy(self) -> int:
         return min(set(range(len(self.names))).difference(self.addresses.members))
 
+    def region(self, server: int) -> str:
+        return _REGIONS[server // 2] if self.shape.regions else ""
+
+    def neighbours(self, server: int) -> list[int]:
+        """The server, and any other in its region."""
+        region = self.region(server)
+        return [one for one in self.addresses.members if region and self.region(one) == region] or [
+            server
+        ]
+
     def disk(self, server: int) -> Path:
         return self._folder(server) / "data"
 
     def add(self, server: int) -> subprocess.CompletedProcess[str]:
         """Admits the server and writes its folder. It is not started."""
-        adding = self._made.adding(self.names[server], self._address(server))
+        adding = self._made.adding(self.names[server], self._place(server))
         return self.squall(*adding, *self._peer_option(server))
 
     def boot_spare(self, server: int, token: Path) -> None:
@@ -119,7 +137,8 @@ class FoundedCluster(Cluster):
         urls = ",".join(self.urls[member] for member in self.addresses.members)
         peer = ["--peer", self._peer_address(server)] if self.network else []
         spare = spare_command(folder, self._address(server), urls, token)
-        self.servers[server] = self._process(server, *spare, *peer)
+        zone = ["--zone", self._zone(server)] if self.shape.regions else []
+        self.servers[server] = self._process(server, *spare, *peer, *zone)
         self.servers[server].start()
 
     def has_joined(self, server: int) -> bool:
@@ -159,20 +178,33 @@ class FoundedCluster(Cluster):
         self.servers[server] = self._process(server)
 
     def slow_down(self, server: int | None) -> None:
-        """Delays what passes between the others and this server alone."""
-        (self.folder / "slow-host").write_text("" if server is None else peer_host(server))
+        """Delays what passes between the others and this server, and no other but by distance."""
+        round_trips_s = {}
+        for one, other in itertools.permutations(range(len(self.names)), 2):
+            first, second = sorted((self.region(one), self.region(other)))
+            usual_s = _ROUND_TRIPS_S.get((first, second), 0)
+            link = f"{peer_host(one)} {peer_host(other)}"
+            round_trips_s[link] = _SLOW_ROUND_TRIP_S if server in (one, other) else usual_s
+        (draft := self.folder / "round-trips.new").write_text(json.dumps(round_trips_s))
+        draft.replace(self.folder / "round-trips.json")
 
     def _start_relay(self) -> None:
         self.slow_down(None)
         onward = self.port + _RELAYED_PORT
         routes = [f"{self._peer_address(server)}:{onward}" for server in range(len(self.names))]
-        command = [sys.executable, relay.__file__, str(self.folder / "slow-host"), *routes]
+        command = [sys.executable, relay.__file__, str(self.folder / "round-trips.json"), *routes]
         process = Process(command, self.folder / "relay.log")
         self._cleanup.callback(process.stop)
         process.start()
 
     def _address(self, server: int) -> str:
         return f"{self._hosts[server]}:{self.port + 2 * server}"
+
+    def _zone(self, server: int) -> str:
+        return f"{self.region(server)}/{server}"
+
+    def _place(self, server: int) -> str:
+        return self._address(server) + (f"@{self._zone(server)}" if self.shape.regions else "")
 
     def _peer_option(self, server: int) -> list[str]:
         return [f"--peer={self.names[server]}={self._peer_address(server)}"] if self.network else []

@@ -1,16 +1,16 @@
-"""Passes on what servers send each other, late for the host that a file names.
+"""Passes on what servers send each other, as late as a file of round trips says.
 
 python3 relay.py FILE HOST:PORT:ONWARD_PORT...
 """
 
 import asyncio
+import json
 import sys
 import time
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
-_DELAY_S = 0.35
 _CHUNKS_IN_FLIGHT = 256
 
 _Line = asyncio.Queue[tuple[float, bytes]]
@@ -18,13 +18,13 @@ _Line = asyncio.Queue[tuple[float, bytes]]
 
 class Relay:
     def __init__(self) -> None:
-        self._slow_host = ""
+        self._round_trips_s: dict[str, float] = {}
 
     async def run(self, file: Path, routes: list[str]) -> None:
         for host, port, onward in (route.split(":") for route in routes):
             await asyncio.start_server(partial(self._join, host, int(onward)), host, int(port))
         while True:
-            self._slow_host = file.read_text()
+            self._round_trips_s = json.loads(file.read_text())
             await asyncio.sleep(0.1)
 
     async def _join(
@@ -38,16 +38,16 @@ class Relay:
             return
         there, back = _Line(_CHUNKS_IN_FLIGHT), _Line(_CHUNKS_IN_FLIGHT)
         await asyncio.gather(
-            self._take(asked, there, {caller, host}),
-            self._take(answered, back, {caller, host}),
+            self._take(asked, there, f"{caller} {host}"),
+            self._take(answered, back, f"{host} {caller}"),
             _deliver(there, ask),
             _deliver(back, answer),
         )
 
-    async def _take(self, source: asyncio.StreamReader, line: _Line, ends: set[str]) -> None:
+    async def _take(self, source: asyncio.StreamReader, line: _Line, link: str) -> None:
         with suppress(OSError):
             while chunk := await source.read(1 << 16):
-                await line.put((time.monotonic() + _DELAY_S * (self._slow_host in ends), chunk))
+                await line.put((time.monotonic() + self._round_trips_s.get(link, 0) / 2, chunk))
         await line.put((0, b""))
 
 

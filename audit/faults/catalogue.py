@@ -11,6 +11,8 @@ from audit.faults import (
     links,
     machines,
     overload,
+    power,
+    regions,
     restarts,
     slowness,
 )
@@ -34,6 +36,7 @@ FAULTS: dict[str, Callable[[Hand], None]] = {
         disk_calls.failing_reads,
         disk_calls.hung_reads,
         disk_calls.hung_syncs,
+        power.power_cut,
         restarts.restart_while_away,
         restarts.long_absence,
         restarts.reboot_all,
@@ -48,6 +51,7 @@ FAULTS: dict[str, Callable[[Hand], None]] = {
         cuts.cut_one_way,
         cuts.dwindle,
         cuts.late_settings,
+        regions.lose_region,
         links.slow_link,
         links.lossy_link,
         links.narrow_link,
@@ -78,7 +82,11 @@ _SLOWING = (disk_calls.__name__, links.__name__, overload.__name__, slowness.__n
 
 
 def needs_network(name: str) -> bool:
-    return FAULTS[name].__module__ in (cuts.__name__, links.__name__)
+    return FAULTS[name].__module__ in (cuts.__name__, links.__name__, regions.__name__)
+
+
+def needs_mounts(name: str) -> bool:
+    return FAULTS[name] is power.power_cut
 
 
 def needs_relay(name: str) -> bool:

@@ -53,13 +53,17 @@ class Outsider(User):
     def _command(self, *words: str) -> str:
         """Repeats it through an outage, and returns what it printed."""
         cluster, deadline = self.crowd.cluster, time.monotonic() + PATIENCE_S
-        _, dot, pin = cluster.admin_token.secret.partition(".")
         while True:
-            done = cluster.squall(*words, secret=self.token.secret + dot + pin)
+            done = cluster.squall(*words, secret=self._pinned(self.token.secret))
             if done.returncode != _UNREACHABLE or time.monotonic() > deadline:
                 break
         self._expect(f"'{words[0]}' succeeds", done.returncode == 0, done.returncode, done.stderr)
         return done.stdout
+
+    def _pinned(self, secret: str) -> str:
+        """With what tells a command which servers to trust."""
+        _, dot, pin = self.crowd.cluster.admin_token.secret.partition(".")
+        return secret + dot + pin
 
     def _expect(self, what: str, met: bool, *seen: object) -> None:
         self.note("outcome", what=what, met=met, detail="" if met else " ".join(map(str, seen)))

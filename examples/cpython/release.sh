@@ -2,7 +2,8 @@
 # Builds, tests, compares, post-processes, reports and gates, and then keeps the record. It needs
 # `squall` on the PATH, an admin's token for the backup, and in $STORE a folder that all workers share.
 set -eu
-here=$(dirname "$0")
+# --file ships a file under its own name if its path is absolute.
+here=$(cd "$(dirname "$0")" && pwd)
 PYTHON=$("${PYTHON:-python3}" -c 'import sys; print(sys.executable)')
 export PYTHON
 

@@ -2,7 +2,8 @@
 # Runs every test, shows what broke, tries all on the mended firmware, and gates the release.
 # It needs `squall` on the PATH and the lab's address in $LAB, and writes report.xml.
 set -eu
-here=$(dirname "$0")
+# --file ships a file under its own name if its path is absolute.
+here=$(cd "$(dirname "$0")" && pwd)
 
 sweep=$(squall submit --name firmware --queue firmware-nightly --each "$here/tests.csv" \
   --file "$here/run-test.sh" --file "$here/fetch-image.sh" \

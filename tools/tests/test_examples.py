@@ -95,7 +95,9 @@ class ExamplesTest(unittest.TestCase):
         self.fleet = stack.enter_context(contextlib.closing(Fleet(self.cluster)))
 
     def test_the_shell_campaign(self) -> None:
-        self.rehearse([EXAMPLE / "campaign.sh"])
+        # By a relative path, as its README says.
+        (self.folder / "examples").symlink_to(EXAMPLE.parent)
+        self.rehearse(["examples/firmware/campaign.sh"])
 
         cases = list(ElementTree.parse(self.folder / "report.xml").iter("testcase"))
         self.assertEqual(["firmware=4.3" in case.attrib["name"] for case in cases], [True] * 6)
