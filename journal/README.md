@@ -27,6 +27,7 @@ A file describes the code of its own time, and its figures are of the commits th
 - [Telling a dead peer from a dead connection](peer-links.md)
 - [A slow server](slow-links.md)
 - [A server that stutters](stuttering-server.md)
+- [What a large fleet's starved servers showed](starved-survivors.md)
 - [Pacing a rebuild](paced-rebuilds.md)
 - [Servers in three regions](regions.md)
 - [A server that is starved of CPU](starved-server.md). **Partly superseded** by [credit](credit.md) and [the lease clock](lease-clock.md)
@@ -163,6 +164,7 @@ A file describes the code of its own time, and its figures are of the commits th
 
 - [An object's name says who wrote it, and the collector asks that owner](object-store.md)
 - [Moving bytes](moving-bytes.md)
+- [Every job's files are dated at its start](input-times.md)
 - [Uploads that Amazon's S3 accepts](signed-uploads.md)
 - [Jobs that read from an earlier store](earlier-stores.md)
 

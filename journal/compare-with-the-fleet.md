@@ -154,3 +154,70 @@ Machines that break together near a sweep's end leave the same record, and a gue
 
 Only a sweep could be barred, so a machine kept failing single jobs that get no second run. A quarantine had been tried, and stopped all other work for one misspelt `--output`. Lanes for each kind of single job would cost the hot path.
 Every lane already has a queue, so such work is barred by its queue, as is a fifth sweep. That replaces the quarantine for jobs with no second run. Other jobs of that queue wait for a trial, and the first of them to pass lifts the bar.
+
+## Back to the protection of 0.5.0
+
+The sections above had left the guarantees with more exceptions than 0.5.0 listed. A model that had written none of this ran the same simulated mixes on both versions, with one server to save time, and traced each wrong failure.
+
+| Sound jobs failed | 0.5.0 | f2ec0117 | Chance narrowed, and an hour to convict | With all four changes |
+|---|---|---|---|---|
+| 150 mixes of 15,384 jobs: 1 to 10 broken machines beside 1 to 8 sound ones | 19 | 50 | 10 | 5 |
+| 60 mixes of 4,508: one or two broken, with caps and retries | 6 | 6 | 0 | 0 |
+| 30 mixes of 3,104: 4 to 10 broken beside one or two sound, with a third to 75% failing | 52 | 51 | 50 | 4 |
+| 100 copies of the audit's sweep | 81 | 0 | 0 | 0 |
+| 30 mixes of 1,035 jobs of 70 s | 49 | 30 | 30 | 30 |
+
+The last row counts jobs that had no verdict after 25 minutes: one at f2ec0117, and three since. We built the changes on these same mixes.
+
+We had guessed that the loss lay in machines that agree. **It did not: 0.5.0 failed as many jobs that way, though its guarantees did not say so.** The loss was the rule of chance, with 28 of the 50.
+
+| Change | Why | By itself |
+|---|---|---|
+| Chance settles only failures that began within a second of a pass. Five slow failures get second runs, whatever the rate | Chance is a guess, and it cost verdicts. The rate still says which machines are in doubt | 28 to 0, in the first row |
+| A few victims may relapse for an hour, not three minutes | With one broken machine, this was the commonest wrong failure. A sound machine seldom has four relapses, so it costs a sound fleet nothing | 16 to 4 in the first row, and 5 to 0 in the second |
+| A machine lets no failure stand by agreement while like work has passed elsewhere since it last did so itself. Second runs count as such passes | A sound machine with true failures is in doubt too, and so did not get the jobs. Now the one that passed last is the first to be free, and judges the rest | 50 to 4 in the third row, with the next |
+| Three machines do not settle a job that has ever passed | It no longer looks like a test that fails everywhere | Not measured apart |
+
+The third change first left 42. The servers hear of a pass a second late, so the sound machine took its own last pass for another's, and waited with the rest. It also stalled a sweep of which 95% fail. A machine now ignores such news for 3 s.
+
+**The cost.** Only a bad build that starts all at once still ends on time. With a second wave, some machines end on failures that began well after their last pass. Those jobs move on together, so none is ever a machine's only failure, and they run on eight machines.
+Twelve mixes of 20 sound machines, with 10 to 50% failing in two waves, took 1,317 s in all on 0.5.0, 576 s at f2ec0117, and 1,113 s with the first two changes. We chose the right verdict over the early one. `BadBuildsTest.norIsItLateAfterASecondWave` is expected to fail.
+
+The rule now depends on a machine's jobs arriving within a second, which starved servers do not manage. We ran `bad-build.toml` four times at 267842ce, on two cores that a whole selftest shared. We have no run of the older code beside these. On four cores of their own, three later runs of 731a16e8 took 8.2 to 9.6 s for each sweep, with 24,000 attempts.
+
+| The four sweeps, s | Attempts, for 24,000 jobs | Submissions' p99, s |
+|---|---|---|
+| 11.3, 9.1, 9.9, 9.1 | Not counted | 1.9 |
+| 19.0, 9.4, 8.9, 8.5 | 24,000 | 3.0 |
+| 16.9, **74.2**, 9.1, 9.0 | 24,035 | 9.5 |
+| **105.5, 93.1,** 16.6, **37.7** | 24,801 | 9.1 |
+
+| Not built | Why not |
+|---|---|
+| Chance for any machine that has passed that work | All 28 were on such machines |
+| No chance at all | About 190 jobs of each sweep in `bad-build.toml` would run on up to eight machines, by arithmetic |
+| Three machines settle the last failures, or the hung tests | That is the trade which [was taken back](#tests-that-hang-at-a-sweeps-end): it doubles what machines that break together can fail |
+
+The three arguments that had moved cases to the limits fared as follows.
+
+| Case | The attack | Outcome |
+|---|---|---|
+| Up to four long jobs | A second run would tell. The argument is about its cost: 16 relapses of four jobs take eight times a job's length, and every sweep that ends on a true failure would be late | **It fell.** It is a known issue again, and is not mended |
+| Machines that agree | The job had passed elsewhere, or a machine that passes such work had room and was not asked | **It fell in part,** and those parts are mended. The rest stands, since any fixed number of machines can all be broken. It includes a sweep's first seconds, before any job has got on |
+| A slow machine whose jobs save | Excuse a timeout on a machine that the fleet [has found slow](slow-machines.md) | It stands. A block of tests that are too long leaves the same record, and would pass. Squall takes the safe side, and fails the job as a timeout |
+
+The hour to convict showed that the simulation's check `RECOVERS` did not do as its manual said. It left second runs out of each job's five minutes, but not out of the five minutes in which some job must end. It now uses one clock for both.
+
+## A server's fault let a broken machine's failures stand
+
+The audit's test beside a broken machine was still expected to fail at times. Chance was one cause. To find others, we simulated its sweep while servers were killed and frozen, and one copy of 85 failed three sound jobs.
+A server had gone with the sound machines' streams, so no other machine seemed to fit. Reading that path showed two more faults of the kind. In each, a wait for room ended though no machine could have been found.
+
+| Fault | Now |
+|---|---|
+| A job with a retry left did not wait for machines that were out of touch. Its retry resumed from the false save. Other jobs waited 5 s, which is about what a worker takes to leave a frozen server | All wait 20 s |
+| An outage of the servers counted as a wait for room, so the first answer after it let the failure stand | Time in which an inquiry goes unanswered does not count |
+| The 5 s for a machine that is reconnecting began at the last answer, which may be 15 s old | They begin at the first answer that shows no other machine |
+
+The tests are `BrokenMachinesTest.failuresWaitForAMachineThatIsOutOfTouch` and `anOutageOfTheServersLetsNoFailureStand`.
+At first every failure waited those 20 s. Seed 9120066 has a server that stays dead, and a capped sweep whose failures then waited in turn, so it missed its deadline. A machine now waits so long only once for each sweep, and 5 s after that.

@@ -42,6 +42,7 @@ A worker whose renewals ride now holds a save for 4.4 s. By arithmetic that leav
 
 The margin is still thin. Short runs on an idle machine then had a p99 of 6,015 ms at x2.5 of `zone-squeeze-short.toml`, and 6,051 ms at x2 of `release-day-short.toml`: both just **miss the gate.**
 A dead server's workers wait 4 s before they move, which makes most of their saves late, and that weighs four or five times as much in a short run as in a whole one.
+The length of the run does decide it. At x1.5, the p99 was 6.7 to 6.9 s in six runs that counted only 75 s around the fault, and 4.5 s in whole ones, while the 90th percentile of those six was 4.4 s. So we changed nothing for it.
 
 ## Censuses
 
@@ -59,7 +60,19 @@ One run each of `zone-squeeze-short.toml` at x2.5, on an idle machine:
 | A server's CPU% with three alive; with two | 210; 236 | 219; 251 |
 | The checkpoints' p99, ms | 6,015 | 5,955 |
 
-It buys a shorter tail with 5% more CPU. It was reverted because it has had no whole run, and none past capacity, where CPU matters more. It is the next thing to try if that scenario misses by its tail.
+From that pair we guessed that it buys a shorter tail with 5% more CPU. So we put it on top of f2ec0117, and ran the two in turn, three times each. The runs were of `release-day-short.toml` at x1.5, stopped at 135 s, on a quiet host:
+
+| | On the fleet's beat | Spread |
+|---|---|---|
+| A submission's median, ms | 11; 10; 12 | 11; 9; 9 |
+| Its p99, ms | 44; 50; 74 | 48; 38; 39 |
+| The worst window's p99, ms | 44; 43; 136 | 66; 43; 41 |
+| The longest sync of one block after the warm-up, ms | 7; 6; 59 | 16; 6; 7 |
+| A server's cores with three alive | 2.30; 2.12; 2.00 | 2.39; 2.44; 2.42 |
+| With two | 2.63; 2.61; 2.48 | 2.71; 2.73; 2.68 |
+
+**It stays out.** It gains 1 or 2 ms at the median, for 14% more CPU with three servers and 4% with two. The worst window follows the disk's longest sync in both forms, and is the same when the disk is quiet.
+Whether spreading would have softened the slow spell of 59 ms is unknown, since none came in its runs.
 
 ## What is left, against the floor
 

@@ -41,7 +41,7 @@ A kill for memory below `--memory-up-to` is a hand-back, and the worker decides 
 
 ## Measured
 
-The aim was a last result at most 6 minutes later. [The figures](../docs/campaign-speed.md#hung-jobs) meet that for one job in 10,000, and for about 20 at the very end. They miss it by far when all of the last 400 hang. The runs with one hung job in 10,000 ended 3 minutes before those with none, which is unexplained, so smaller differences mean nothing. The scenario as it is, with its harness and readers, overloaded three cores, and lost 14,001 leases.
+The aim was a last result at most 6 minutes later. [The figures](past-runs/campaigns.md#hung-jobs) meet that for one job in 10,000, and for about 20 at the very end. They miss it by far when all of the last 400 hang. The runs with one hung job in 10,000 ended 3 minutes before those with none, which is unexplained, so smaller differences mean nothing. The scenario as it is, with its harness and readers, overloaded three cores, and lost 14,001 leases.
 
 ## Left
 

@@ -110,7 +110,7 @@ Zones were 2 to 3 ms apart. Run 8 lost its zone at 150 s and ended at 330, and r
 | 10. `release-day`, 57d3797a | 99.32% | 0 | 37.9 | 58; 256; **889** | **8,419; 212,192** | **1.06** | **11.6** |
 | 11. Zone, 8183dff9 | **97.9%** | **25**, in the warm-up | **59.995** | 122; 531; **21,311** | **148,134; 2,816,779** | **2.5** | **42.6** |
 
-No promise broke, but run 11's longest requeue came within 5 ms of that. We traced neither it nor the 25 leases, which are one machine's worth. The longest submission and the reads' p99 missed in every run.
+No promise broke, but run 11's longest requeue came within 5 ms of that. We traced neither it nor the 25 leases, which are one machine's worth, [until later](starved-survivors.md). The longest submission and the reads' p99 missed in every run.
 
 **These figures are worse than the first round's.** The hosts were worse too, and no old build ran beside the new, so we cannot say how much is ours. But the first cause below is new since then, and ours.
 
@@ -194,4 +194,114 @@ This is on paper. That fleet is x10, about three times what ran.
 | Partitions, whose number is fixed | With 18, the busiest replica loop goes from about 30% of a core to over 90% | Found the cluster with 54 |
 | Cores | About 75, which six survivors of 8 cores lack | 27 servers, to stay as idle as now |
 | Messages | Every front sends to every partition on each beat. With 27 and 54 that is nine times the pairs for three times the load, so shipments are a third as full | Longer beats, or callers that all go to the leaders, which costs connections |
-| Rebuilds | Three at a time, at one to two minutes each. A zone's 54 replicas take 20 to 35 minutes | A limit for each server, and not for the cluster |
+| Rebuilds | Three at a time, at one to two minutes each. A zone's 54 replicas take 20 to 35 minutes | A limit for each server, and not for the cluster. [That is now so](paced-rebuilds.md#which-copies-run-together) |
+
+## The third round
+
+### Workers shut callers out
+
+At its limit a server gave any caller's place to a worker, with no bound. We had chosen that so that no lease would be lost for want of a connection. But a fleet that runs while nobody can submit, read or cancel is no better.
+
+Three servers with `max_connections = 200` showed it, on one crowded machine. A zone went, and then the fleet grew back to 450, which two servers cannot hold.
+
+| | Jobs accepted, of 2,317 | Longest submission | Reads that failed | Machines at work |
+|---|---|---|---|---|
+| A worker takes any caller's place | 1,296, and none once the servers were full | 50 s, and the rest never ended | 925 | 400 |
+| Workers get seven eighths of the places | All | 2.0 s | 90 | 350 at a time |
+
+No lease was lost in either. In the second, 431 machines held jobs, so some must have left and given their places to others. We did not trace that. A repeat, cut short at 85 s by our own mistake, had 355, and no read failed.
+The cost is an eighth of the machines that a server can hold. Lending the callers' places to workers would avoid it, but a caller could then get one only by cutting off a worker that holds leases.
+
+### The question, written before the runs
+
+On 0.6.0's final code, do `release-day.toml` and `release-day-zone.toml` meet every gate at x3.25? Where they do not, is the cause the hosts' or ours?
+Each runs once, on the same 24 machines as before, with the trivial program beside it and the stolen cores recorded. Nothing smaller holds 130,000 connections and nine servers with cores of their own.
+
+### The answer: no, though nothing waits for minutes now
+
+Both runs are at 58799a4b, with the fixes above, [those for starved servers](starved-survivors.md) and [for rebuilds](paced-rebuilds.md#which-copies-run-together). They took 71 core-hours, and there was no other.
+Root may not raise the VMs' limit of 20,000 files, so it stayed. Six survivors then have 99,624 places for workers, and the zone's run ends with 97,800 machines. We did not pick quiet VMs this time. Zones were 3 ms apart.
+
+| Run | Goodput | Healthy leases lost | Requeue, s | Submit p50; median of 2 s p99s; worst window, ms | Jobs; reads refused | First job p99, s | Checkpoint p99, s |
+|---|---|---|---|---|---|---|---|
+| 12. `release-day` | 99.31% | 0 | 36.4 | 57; 220; **1,627** | 0; **102,156** | **1.03** | **14.2** |
+| 13. Zone | **98.48%** | 10, in the warm-up | 42.8 | 59; 182; **3,971** | **525; 280,935** | **4.9** | **9.0** |
+
+No promise broke. The longest submission after the warm-up fell from 19 s to 3.3, and from 35 or 95 s to 12. **But run 12's worst window and its checkpoints are worse than run 10's,** and run 13's first jobs are worse than those of runs 9 and 11.
+No old build ran beside these, so we cannot say how much of any change is ours. The rig now times late requeues differently, too. In run 13 it did not keep up: its timers were 52 ms late at p99, and 1.4 s on one far host.
+
+| From 90 s to the fault | Run 12 | Run 13 |
+|---|---|---|
+| Cores taken from a server of 8: mean; worst server | 1.3; 2.2 | 1.3; 2.5 |
+| From the worst callers' host, of 4; the fleet's, of 6 | 0.6; 1.3 | 1.2; 1.7 |
+| The trivial program before the load: p50; p99, ms | 14; 40 | 11; 34 |
+| Under the load: p50; median of 2 s p99s | 27; 109 | 29; 96 |
+| Squall's submissions: median of 2 s p99s | 157 | 184 |
+| A server's threads, in cores: running; in line | 2.2 to 2.8; 1.8 to 3.7 | 2.0 to 3.1; 1.3 to 4.6 |
+| The trivial program's windows over 100 ms, in the whole run | 39 of 51 | 23 of 51 |
+| Squall's usual p99 in the five windows in which that program's was least, ms | 68 to 129, against 35 to 70 | 97 to 109, against 39 to 46 |
+
+So the hosts alone miss the gate, but **calm hosts would not have been enough for run 13.**
+
+### The spells
+
+We kept each server's metrics and threads' times every 3 s, and its log.
+
+| Run, and time | Worst 2 s p99 | Reads refused | What the hosts and servers showed |
+|---|---|---|---|
+| 12, 305 to 420 s | 2.1 s | 8,740 | One server was dead, and one of another zone lacked 4.5 to 5.4 cores throughout. It led nothing and had hardly a caller, but its partitions needed it. The trivial program's p99 was 0.2 to 0.7 s |
+| 12, 510 to 520 s | 1.5 s | 90,436 | One server lacked three cores, and a write to its log took seconds, while it caught up two new replicas. It handed over at once. Four servers that were under 13 ms late refused over 20,000 reads each |
+| 13, 310 to 320 s | 4.4 s | 142,683 | The zone had just gone, and two of the six survivors lacked over three cores each. All were out of connections |
+| 13, 360 to 370 s | 1.8 s | 52,908 | One survivor lacked 4.6 cores |
+| 13, 590 to 600 s | 4.9 s | 71,825 | One survivor's disk stalled, with two to three cores waiting for it and none stolen. All were out of connections, and 28,537 tries to submit got 503. We cannot tell whether the host or our own compactions stalled that disk |
+
+- **The workers' share held.** The fullest server stayed at its 16,604 workers for the last 50 s of run 13. Submissions went on. Their p99 was about 100 ms for 20 s, and then 0.6 to 0.9 s as a server and a callers' host lost cores.
+- **Full servers still make a spell worse.** A caller that leaves a slow server, or sends a second copy, needs a new connection just when all others do.
+- **A slow server is given no replica.** So in run 12 five of the dead one's six went to one server of its zone, and two were later moved again.
+- **Run 13 had 13 replicas back after five minutes,** against four or five. A copy took 28 to 75 s, but for one of 135 s from the server whose disk stalled. The hosts were calmer then, so that is not all the planner's gain.
+
+### A second look at the records
+
+We then went through the same records for the misses that were left. The rig keeps no event of a single job or machine, so this rests on counters.
+
+**The fleet's count was wrong, which no gate checks.** From 60 to 300 s, one server's `squall_fleet_machines` was over 5,000 short in 34 of 81 samples of run 12, and in 56 of 80 of run 13. Its least was 104,193 and 75,292, with 130,000 at work.
+By 300 s it had counted 31,346 and 76,422 losses, where a few hundred machines had gone. In run 12 we matched the dips to the log: each was a slow server's workers, for as long as its verdict stood. That server counted its own.
+`Node.members` calls a slow server unreachable, so `Survey` does not ask it. After a lease `Turnover` takes the shortfall for a loss. A small fleet leaves a slow server in 3 s, and hides this. A large one leaves at 250 a second, or not at all if the others lack room.
+`OneSlowServerTest` reproduces it: 30 machines of 45 are counted, and 15 as lost, while all hold their leases. **It is open.** Machine hours and cost are summed from the same census, and we did not check them.
+
+**Refused reads: the mean alone does not do it,** as we had believed from reading. This is one real callers' loop on simulated time, for 6 s. It has 1,350 reads and 675 submissions a second, like one of the four loops in each of six servers.
+
+| Slow partitions | Reads refused, of 8,100 | If only the mean entry rises | If only their calls wait |
+|---|---|---|---|
+| Half take 2.5 s | **5,926** | 0 | 0 |
+| Half take 1.5 s | 0 | 0 | 0 |
+| A third take 2.9 s | 1,566 | 0 | 0 |
+| A third take 2.5 s | 0 | 0 | 0 |
+| The same, with twice the calls | **11,828** of 16,200 | 0 | 0 |
+
+A call gives up its place in the window after four times the mean entry. So slow partitions raise the very limit that should put their calls out, and those fill the window. **It is open,** in `LastingOverloadTest`.
+The model's rounds are always quick, and its callers' copies may go to another partition. The runs have no metric of the window, so that they failed in this way is inference.
+
+**The cold start's submissions waited in the callers' hosts, we infer.** No server held one for over 7 s.
+
+| | Run 12 | Run 13 |
+|---|---|---|
+| The slowest 1% ended at about | 14 s for those of the first 2 s, and 8 to 10 s for the next | 41 to 43 s, whenever in the first 32 s they had begun |
+| Callers' hosts had under a core of four idle until | 6 to 9 s, all six | 6 to 9 s for three, and 24 to 51 s for the others, which each lost about two cores |
+| They opened hundreds of connections a second until | 6 to 9 s | 24 s at the latest, but **one until 39 s** |
+| Connections on a host, which has about 1,250 submitters | 3,800 to 4,700 | 3,500 to 6,400, and **10,064 on that one** |
+
+In the 3 s after that host stopped, the servers answered 85,000 submissions, against the usual 49,000. So its starvation was the hosts', and putting 1,250 callers on four cores was the rig's.
+But eight connections for each caller suggests that a starved client takes its own slowness for the servers', and makes more handshakes. We did not reproduce that.
+
+### Still not traced
+
+- **The 10 leases.** The records name no machine, server or partition. We had suspected the four servers that were slow at once, but those verdicts came at 68 to 73 s, and a lease that ran out before 90 s was last renewed before 60 s.
+  The first jobs began at 12 to 14 s, and all machines were connected by 54 s. From 12 to 51 s the servers ended 40,945 workers' streams, against 17,724 in run 12, and from 54 to 72 s only 19. Three servers each lacked up to four or five cores, and most were near their limit of connections from 24 to 36 s.
+  Ten stale reports came with the ten losses. That fits one partly filled machine that was cut off for a whole lease, as each of its jobs would then have a save waiting. It is only a fit: 248 jobs were also requeued before any lease could have run out, and none in run 12. We take those for grants that were never delivered, but cannot show it.
+  So we cannot say whether the rig, the hosts or Squall lost them.
+- **The checkpoint of 130 s.** The rig adds the time of saves that a newer one replaced. Without that, the longest was 34 s. Jobs save every 30 s, so one had at least four in a row that were never accepted. Run 13's longest had none.
+  A second run's saves are withheld, and so are all while servers are overwhelmed. Both are known issues. No job that lost its lease in run 12 had over 67 s unsaved, so it was rare, which points to the first.
+- **The checkpoints' p99** is mostly not of that kind: without replaced saves it was 10 to 13.6 s by source in run 12, and 7.3 to 9.3 s in run 13. We had guessed that workers reported only every 10 s. The fleet's packets never fell by over an eighth in any 10 s, which does not support that for most machines at once. No metric shows that pace, or the wait for credit.
+- **First jobs.** After the fault the fleet opened 1.3 connections for each new machine in run 12, and 1.7 in run 13, in calm seconds. In run 13 it rose from 555 s on, to over five, as first three and then five of six servers held their 16,604 workers. Some of those may be old machines'.
+  A seventh of the new machines came in that time, and the host of an eighth of the fleet lacked three to four of its six cores from 460 s. Either could give a p99 of 4.9 s. Nothing singles out a cause for run 12's 1.03 s.

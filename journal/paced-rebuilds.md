@@ -30,7 +30,7 @@ The VM's host also took more cores in those last seconds, so the 500 ms is not a
 
 ## How long a partition is a copy short
 
-A rebuild begins 90 s after the server fell silent, and three run at once. At x3.25, on VMs that were late enough to halve the rate throughout:
+A rebuild begins 90 s after the server fell silent. In these runs three ran at once. At x3.25, on VMs that were late enough to halve the rate throughout:
 
 | Lost | A copy took | The last was whole after |
 |---|---|---|
@@ -38,3 +38,18 @@ A rebuild begins 90 s after the server fell silent, and three run at once. At x3
 | A zone, with 18 | 67 to 188 s | Not within the run. After 300 s five were whole, and four in another run |
 
 **No gain in the p99 was shown.** In the first of those runs it was 250 to 580 ms beside the rebuilds, 290 to 620 in the minute before them, and 210 to 300 after. The hosts' noise hid whatever the pacing does.
+
+## Which copies run together
+
+Why were so few of a zone's replicas back after five minutes? The first 90 s are the wait. Then a server has one rate for all that it sends and receives, so six survivors have room for just three copies at full pace, and late hosts halve that.
+That is the design. But the planner also took the first three partitions that lacked a copy, though they shared servers while others did nothing. And it took three however large the cluster was.
+
+It now first starts every copy whose sender and receiver have no part in another. It still makes the number up to three, since a spare takes all its replicas itself, and small ones cost more in steps than in bytes.
+The receiver must be as good a choice as before by zone and load, or the replica would later be moved again.
+
+| A zone is lost, simulated with 80 KB to a replica and 8 KiB/s | The rates allow | Before | After |
+|---|---|---|---|
+| 9 servers, 18 partitions | 59 s | 81 s | 69 s |
+| 15 servers, 30 partitions (`RebuildSpreadTest`) | 59 s | 137 s | 61 s |
+
+At x3.25, [13 of a zone's 18](nine-servers.md#the-spells) were then back after five minutes, on calmer hosts. Still, at nine servers the rate is most of the cause, and `repair_mib_per_s` is the remedy. We did not build a rate for each direction: it would double what a rebuild takes from a disk that calls are waiting for.

@@ -75,6 +75,16 @@ A sweep with `--after` and `--after-each` [missed a rerun of the first](bugs/eac
 A failed rerun cancels only the jobs that were ready. To cancel all would make the outcome depend on which part happened to ask, and a second rerun may yet mend it for the rest.
 A part judges for itself the first time, so it needs nothing from its home, and a sweep from before the upgrade is covered too.
 
+## Two reruns that close a circle
+
+Two reruns that each read the other's sweep can both pass the check at submission, so each is checked again once it is saved.
+
+| Option | |
+|---|---|
+| The rerun's call checks again, and so does a repeat of it | Built first. If its server died and nobody repeated the call, both reruns waited for ever |
+| Leaders look through all waiting sweeps now and then | No new state, but it polls, and there may be a million |
+| **The partition lists a new rerun that waits, until its leader has checked it** | Built, in `RerunChecks`, in place of the first. It costs one more entry for such a rerun, and the cancel comes a second later |
+
 ## A delete changes no answer
 
 A merge's input was checked only while its source existed, so after a delete it could get two builds of three. To refuse every deleted source would break `delete --queue`, and to count folders fails on skips and waivers.

@@ -45,7 +45,11 @@ The home is a setting of the directory, so it can change while the cluster runs.
 
 No promise broke, and no lease was lost. The parts were not timed apart. On five crowded cores the same run had a p99 of 0.13 to 0.7 s, with a cold start that lasted 45 s.
 
-We did not trace why the first 8 s are so slow, though leaders come within 2 s. We infer that each of the 200 submitters finds out by itself that two servers are silent.
+The first 8 s are slow though leaders come within 2 s, because each of the 200 submitters finds out by itself, at its next call. That call gave its first server 250 ms, and usually tried the other at home next. Only a first attempt was
+watched closely, so that one got a whole second. A handshake and a commit abroad bring it to the 1.6 s that we saw. `LostRegionTest` reproduces the first two waits.
+
+The Java client now pings the second server beside the call, and moves on if it hears nothing in 250 ms, or 500 if it must first connect. A server that only waits for an election answers the ping, and so causes no third copy.
+By arithmetic the worst is then 0.75 to 1 s. The Python client has no ping, and is unchanged. To reach 200 ms, every idle client would need heartbeats and a spare connection abroad, which a large cluster has no room for.
 
 ## What was left
 

@@ -84,7 +84,7 @@ renewals already read. Every answer repeats it until the attempt ends, so it nee
 
 ## Results
 
-[Campaign speed](../docs/campaign-speed.md#slow-machines) has the runs. Slow machines cost an ordered release 2 to 4%. There is no run of the same fleet with
+[Campaign speed](../docs/campaign-speed.md#slow-machines-and-hung-jobs) has the runs. Slow machines cost an ordered release 2 to 4% in five runs of six, and 11% in one that we did not trace. [The first three](past-runs/campaigns.md#slow-machines) were on crowded cores. There is no run of the same fleet with
 the moves switched off, since 0.5.0's rig has no slow machines. We first tried three servers at 30 times the speed, and the rig's timers ran 2.7 s late on three cores.
 
 ## Cost

@@ -51,5 +51,5 @@ On VMs, one server lacked five cores for the whole of [run 10](nine-servers.md#w
 - With one bar for going and for staying away, a server came back between its pauses, beside others that were a little late.
 - **A first freeze of seconds still costs about 1.1% of a window's submissions,** by arithmetic: 0.7% as each of its clients waits 250 ms to find out, and 0.4% in the election.
 - A server that lacks two cores of eight has a lateness near 7 ms, and is not caught. Nor does anything help a partition that has lost a replica and needs this one.
-- A stuttering server may still win a dead leader's election, and must then hand over again.
+- A stuttering server could still win a dead leader's election, and had to hand over again. [That was mended later.](starved-survivors.md)
 - The rig cannot stall a real disk. That case runs only in the simulation.

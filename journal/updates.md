@@ -47,10 +47,11 @@ Three servers with 12 partitions on six cores of a crowded host. The sweep has 3
 
 A new label recounts what each running job holds. At first it merged that job's changes and built its list of needs anew for each. The last answer is now kept, since neighbours are alike. That was not timed again.
 
-## What is left
+## Two faults that followed
 
-- A lane from which jobs have been taken seems as old as they were until its next grant, as after a cancel. So one younger job may overtake an updated one.
-- The forecast caps a job's run time by the whole sweep's timeout and retries. After a longer timeout for some jobs it is too early, until one of them has run past the old limit.
+- **A lane from which jobs have left seems as old as they were,** until a grant drops their entries. So a younger job overtook an older one, as it also did after a cancel or a hold. To drop the entries at once would make a cancel read a batch for each.
+  Instead the grant stops if dropping them has put its lane behind another, and the front chooses again. Our first rule stopped at any older lane, which would have cut every grant short beside a lane that no machine fits.
+- **The forecast capped a job's run time by the whole sweep's timeout and retries,** and so was too early after a longer timeout for some jobs. It now takes the loosest limits that any job has.
 
 ## Reruns
 

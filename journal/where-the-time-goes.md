@@ -195,7 +195,7 @@ The pair on the heap differs in steal too, so only its pauses are evidence. The 
 
 ## With fewer look-ups, exchanges and wake-ups: f67e548f
 
-Three whole runs at x1.5 on one quiet VM: [two met every gate](../docs/performance.md#capacity). This table is of the second and worst, which had the profiler, and missed with a submit p99 of 112 ms in one window.
+Three whole runs at x1.5 on one quiet VM: [two met every gate](past-runs/capacity-before-0.6.0.md#capacity). This table is of the second and worst, which had the profiler, and missed with a submit p99 of 112 ms in one window.
 The limits are counted as above. The rig used 3,489 s of CPU, so the host was about as fast as for the earlier tables. Those lacked the write to the VM's memory, which accounts for an unknown part of the gain.
 
 | x1.5, with 4c674949 in brackets | 50% | 90% | Slowest 1% | Last | Limit | Why the last were last |

@@ -83,7 +83,11 @@ Afterwards there is only evidence, and the job may have made it. So such an atte
 A worker in trouble offers only the slots in use, and grows by half each second after a wait. Our first wait had no random part. On
 simulated time, 20 machines then stayed in step, each was given the same disk-filling job again, and none of 500 such jobs ended in 90 s.
 
-No new job may take the last 16 descriptors. Without them the worker could not read `/proc`, and would take a job's daemons for gone.
+No new job may take the last 40 descriptors. Without them the worker could not read `/proc`, and would take a job's daemons for gone.
+
+That reserve was first 16, and judged by the lowest free number, which any gap made look ample. Nor did it allow for several starts and removals at once. A test's sweep then once hung for good.
+Seventy more runs did not show it, but two of four did when we took the worker's last descriptors away for milliseconds at a time. A class had failed to load, which Java never tries again, and a future had hidden the error, so the worker renewed
+the lease of an ended job for ever. Now the free descriptors are counted, all jars are opened at the start, and such an error ends the worker.
 
 A job that fills a small disk on each of two machines failed after five attempts and 2.5 s.
 

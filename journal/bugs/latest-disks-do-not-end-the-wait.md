@@ -30,4 +30,6 @@ lineage-7, found by a model that tested this fix.
 
 **Fix.** The status says that a server lacks work, and what to do, only once every replica within reach has written its detour. To keep a detour always, and decide at the start by asking the peers, would have changed the restart rule.
 
-**Test.** `GoneBackTest.evenIfTheOldOnesAreStoppedAsSoonAsTheStatusSaysSo`.
+A refused call named the loss too soon in the same way. A leader now holds those refusals until then, for a second at most. A server's own log still names it at once.
+
+**Tests.** `GoneBackTest.evenIfTheOldOnesAreStoppedAsSoonAsTheStatusSaysSo` and `evenIfTheOldOnesAreStoppedAtTheirFirstRefusal`.

@@ -11,4 +11,6 @@ Its verdict is right, but comes after 16 whole runs. Seed 110001166 at bdef77ef 
 
 **Cost.** Up to three long jobs now fail, or use a retry, if their broken machine gets no others. They had passed in the end, which for a job of 40 minutes took over ten hours.
 
-**Tests.** `BrokenMachinesTest.aLoneLongJobEndsAfterAFewRounds` and `fourLongJobsAreEnoughToShowAMachineBroken`.
+The three minutes [are now an hour](../compare-with-the-fleet.md#back-to-the-protection-of-050).
+
+**Tests.** `BrokenMachinesTest.aLoneLongJobPassesToo`, which is expected to fail, and `fourLongJobsAreEnoughToShowAMachineBroken`.

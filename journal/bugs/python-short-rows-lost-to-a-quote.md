@@ -10,4 +10,4 @@ Found by a model that checked the manual's caveats against the promises (inherit
 
 **Test.** `test_a_quote_that_takes_short_rows_is_refused`.
 
-**Cost.** Such a true value needs `strict=True` and no `restval`, or `list(reader)`.
+**Cost.** Such a true value needs a reader with no `restval`, or `list(reader)`. [A last value is taken again](python-refuses-a-last-cell-of-two-lines.md) if its quote is closed.

@@ -202,6 +202,47 @@ Fifty of CPython's test modules ran on 6 slots, once each way. The longest took 
 | `--like` that run | 14.5 s | 86 s |
 | `--estimate`, with its times in a column | 12.5 s | 74 s |
 
+## Slow machines
+
+    bench/campaign/slow-machines.sh corvane-ordered slow 1 > run.toml     # or corvane; sound or rough; the seed
+    ./squall rig run run.toml --scale 0.025 --speed 30 --lease 5s --until release --server-count 1
+
+This is the release on 1,020 machines, lightened so that three cores can run it: one server, a save every 150 s, a smaller stream of other
+work, no readers and no failing jobs. In the slow runs 2% of the machines are five times slower, half of them with no sign but late jobs. One more of that
+kind joins every two minutes while the last jobs start. The code is that of daf53fce, or for the first slow run of each row and the first ordered sound run, f50c13cc.
+
+| Minutes to the last result, by seed | With it | Without | Later by | Aim |
+|---|---|---|---|---|
+| [Slow machines](../../docs/running-campaign.md#slow-machines), with estimates | 106.1; 109.4; 105.6 | 103.7; 105.1; 103.2 | 2.3; 4.1; 2.3% | 5% |
+| The same, with no estimates | 131.2; 126.3 | 125.5; 127.9 | 4.5; -1.3% | 15% |
+| No slow machine, and estimates that are off by a sigma of 0.5, against 0.5.0 | 122.9; 120.8 | 121.4; 123.1 | 1.2; -1.9% | 3% |
+
+No promise broke. In the last row, 0 and 5 jobs were moved, which lost under a second of slot time. With no estimates, up to 176 of about 75,000 jobs were moved off sound machines.
+
+**The host was crowded, and the rig fell behind in most runs.** So each figure may be a few minutes too high, which flatters the second row: against the 120 minutes of a quiet run, its worse result is 9% later.
+Seven other runs lost healthy leases to stalls of the host, and were repeated. One pair of those took 116.3 and 112.9 minutes with estimates, and the worst two took 184 and 189.
+
+## Hung jobs
+
+    ./squall rig run run.toml --scale 0.025 --speed 20 --lease 5s --until release
+
+This is 1,000 machines and 75,000 release tests, with the version after 0.5.0. `run.toml` is as in [the manual](../../docs/campaign-speed.md#the-last-result), but lighter, since the rig and its
+servers had three cores of a busy host: it has no `harness` and no readers, and the release saves every 120 s. Where jobs hang, it has `silence_s = 300`.
+
+| Jobs that hang | Keys of the release | Minutes to the last result |
+|---|---|---|
+| None | | 103.4; 106.1; 102.5 |
+| One in 10,000 | `hang = 0.0001` | 100.8; 101.1; 101.4 |
+| One in 20 of the last 400 or so | `hang = 0.05`, `hang_from_s = 5820` | 103.6; 105.3; 106.2 |
+| All of those | `hang = 1`, `hang_from_s = 5820` | 127.9; 133.1 |
+
+With [`--silence 5m`](../../docs/running-campaign.md#let-hung-jobs-end-by-themselves), a few hung jobs cost no more than the runs differ anyway, even at the very end.
+Hundreds at the end cost about 25 minutes here, probably because a machine with many timeouts and no pass has them [run again elsewhere](../../docs/workers.md#trouble-that-it-cannot-see).
+`--speed` does not shorten the waits for that, so they count twentyfold.
+
+One more run of the third row took 112.3 minutes. Its host was overloaded, and healthy machines lost 7,482 leases. In the others every promise held,
+but the rig's timers ran late, and each missed the gate on goodput.
+
 ## Preemption
 
 A sweep fills 9,900 slots, 20 urgent jobs of 4 slots arrive each second, and a server is killed half way. One run, which met every gate that applies.

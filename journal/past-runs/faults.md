@@ -1,13 +1,72 @@
 # Past runs: faults
 
-Checks of the promises on earlier versions, as they were written at the time. [Testing](../../docs/testing.md#results) has the newest results.
+How we traced the latest misses, and checks of the promises on earlier versions, as they were written at the time. [Testing](../../docs/testing.md#results) has the newest results.
 
-## Misses up to b773b762
+## Misses of 0.6.0
+
+- **13 calls timed out in a rolling restart (seed 9111, on bc1deb35). Not traced.** All were actions or requests for leases, in the 35 s after the first server got TERM. Eight began within 1.3 s of that signal.
+  All four servers had restarted 20 s before, and the run's six cores were full. The starved run below also had timeouts just after its first TERM, and the run on 75976482 had none.
+  So it may be mere slowness, or a call that was passed to the stopping server may wait too long. On nine cores of its own, the same plan failed ten calls on 1666decb. The first three were cancels of a queue, sent within a second of the restart's beginning, which timed out. So slowness is now the less likely cause.
+- **Ten clients gave up in three regions (seed 9112, on bc1deb35). Not traced.** We had put five servers and their relay on six cores with a second run, and the cluster took 50 s or more to
+  recover from most restarts. The clients repeat a call for five minutes, and this fault had few calm moments in that time. `cluster home` also timed out once, before any fault. Every check of jobs, results and reads held.
+- **30 jobs whose epochs skipped, in the first run with power cuts (seed 9101).** The fault begins by copying each server's files to a file system of its own. A server knows a copy by its inodes,
+  takes it for a restore, and may then skip epochs, as the guarantees say. The fault had not noted that for the checker. With that one note added to the same record, all 76 checks held.
+- **The first power cut gave I/O errors after the remount.** Jobs' mount namespaces seem to have kept the dead file system alive, so that mounting its image again gave the same one. The fault now mounts a copy of the image.
+- **A starved run (seed 9104, on acf632ad).** 47 processes shared four cores with other tests. One restarted server took 160 s to catch up, and all four took over the audit's 120 s. So the rolling restart
+  went on while earlier servers were still behind, and 118 calls failed. The cluster was not healthy in time after the next fault either, which ends a run. The same plan on more cores, on 75976482, held all 76 checks.
+  That shows that the answers are right, and not that a starved server catches up in time.
+- **The second checker's `export`.** It compared all the values in an export's last line, which has since gained a checksum. It now compares the two counts by name.
+- **Two planted breaches that it missed.** It judged a preempted job only if the attempt named the urgent job, which one that makes way for its team does not. The other breach was planted in a command that had failed.
+- **Seed 10000557, on acf632ad: jobs did not end in five minutes.** The simulated user's update was meant to raise a job's memory, and set it to a few MiB. So each job that grows needed nine or ten
+  doublings, on a worker of four slots. Jobs were still ending at the deadline. The update now raises it, and `MemoryGrowthTest` keeps the case.
+
+The seeds cost 3 to 4 core-seconds each on the crowded machine. In the idle scheduling class the JVM's compiler starved too, and the first 750 took 27 minutes.
+
+| Seeds | Commit |
+|---|---|
+| 10,000,000 to 10,000,249 | f2ec0117 |
+| 10,000,250 to 10,002,749 | acf632ad |
+| 10,002,750 to 10,003,749 | 75976482 |
+| 10,003,750 to 10,004,749 | 7d7ce8e3 |
+| 10,004,750 to 10,005,999 | f743c14d |
+| 10,006,000 to 10,006,999 | bc1deb35 |
+| 10,007,000 to 10,009,999 | 1666decb |
+
+## Up to b773b762
+
+A model that wrote none of the product ran and judged these, with TLS.
+Each run took place once, on a crowded machine of 32 cores. So they are evidence that answers are right, and say nothing of speed.
+
+On b773b762:
+
+| Check | Result |
+|---|---|
+| The audit: 41,365 calls to four servers under 10 faults, with deletes and pipelines | All 76 checks held |
+| 54,257 calls to five servers in three regions, under 7 faults. Clients followed results, read jobs that had just been changed, and used logins and limited tokens | All checks held. Each of 14 followers got every result once, and the same as a plain read gave |
+| 40 new seeds of the simulation | All passed |
+
+On the commits shortly before it, from 752973f9 on:
+
+| Check | Result |
+|---|---|
+| 222,796 calls like those of the second row, to three to six servers, under 33 faults. Some faults paused servers for 0.2 to 3 s, again and again | All checks held, and no healthy worker lost a lease |
+| The audit: 193,023 calls in two runs under 15 faults, one of them with a broken machine | One run held all 76 checks. **The other held 75:** three calls failed during a rolling restart. We traced that to a fault in Python's TLS, in the audit's own client |
+| 24,406 calls with real jobs, checkpoints and an S3 store, under 8 faults of servers and 16 of workers | All 50 checks held |
+| Two upgrades from 0.5.0, with 66,941 calls, while workers of 0.5.0 ran on | No job or result was lost. **One job started 30 s late.** Its worker's server was killed as it was granted, so the lease probably never arrived. The first run also reported changed results, since the checker took new, empty fields for changes |
+| The rig: 8,400 simulated machines, while a server stuttered, a zone vanished and a server restarted | Every promise held, and no healthy machine lost a lease. **It missed seven of its limits on speed,** in a run in which the rig itself fell behind |
+| Own-only and expired tokens, by JSON, gRPC, the command and Python | No action reached another person's job. Two smaller faults were found and mended: people shared their idempotency keys, and a server that started alone showed its status to an expired token |
+| 562 new seeds of the simulation | All passed |
+
+**What these runs leave out.** Only the simulation cuts power. The regions had no delay between them, and the logins came from a stand-in for a provider.
+No run restored a backup, the scripts that show earlier bugs were not run, and nothing has run against Amazon S3 or a live cloud.
+Of the recording programs, only the audit and the rig are in this repository. [A broken machine can still fail sound jobs](../../docs/limits.md#a-sound-job-can-fail).
+
+### Their misses
 
 - **The audit's `rolling-restart`, seed 8801, on 752973f9.** One client got a true broken pipe from the server that was stopping, and then one from each of the three
   that were sound. No other client did. Python leaves the first error in OpenSSL's queue for that thread, and reports it again for other connections (CPython's issue 148594).
   A script with no Squall in it does the same on Python 3.11.17 with OpenSSL 3.6.5. Our first guess, that idle connections had been closed, was wrong: they had been used 4 s before.
-  The audit is unchanged, so it can raise this alarm again.
+  The audit's client has since been mended, and `audit/tests/test_api.py` shows the fault.
 - **1,776 results "changed" in the first upgrade from 0.5.0.** The checker hashed each result's whole JSON, which has more fields after the upgrade. States, outputs and exit codes were
   compared apart, and were right. A second upgrade, with empty fields left out of the hash, showed no change.
 - **One lost attempt at a healthy worker, in the second upgrade.** The job was submitted 0.7 s before its worker's server was killed. It takes no time to run, yet its first attempt
