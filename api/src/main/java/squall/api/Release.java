@@ -9,7 +9,7 @@ public final class Release {
    * As in {@link ClusterStatus#getApiLevel}. Raise it too in any release whose jobs or sweeps gain
    * a field. An older command leaves that out of its exports, which must then delete nothing.
    */
-  public static final int API_LEVEL = 4;
+  public static final int API_LEVEL = 5;
 
   private Release() {}
 }

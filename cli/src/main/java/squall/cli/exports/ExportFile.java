@@ -39,7 +39,7 @@ import squall.cli.output.Text;
 /** Reads an export once, from start to end, and refuses it unless it is whole. */
 public final class ExportFile {
   /** Each is laid out as 1, but has fields without which its verdicts would be misread. */
-  public static final int FORMAT = 3;
+  public static final int FORMAT = 4;
 
   private static final int GZIP_FIRST_BYTE = 0x1f;
   private static final int BLOCKS_IN_HAND = 12;

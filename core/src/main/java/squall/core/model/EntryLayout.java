@@ -17,7 +17,7 @@ public record EntryLayout(int format, List<Shipment> shipments) {
   /**
    * Every new entry has this format. Earlier ones are still replayed, by the rules of their time.
    */
-  public static final byte FORMAT = 11;
+  public static final byte FORMAT = 12;
 
   /** The parts of a shipment, in their order. */
   public enum Section {

@@ -61,7 +61,7 @@ public final class State {
   /**
    * Data of the earlier formats is valid in this one too, but for the lists of sweeps and reruns.
    */
-  private static final int FORMAT = 12;
+  private static final int FORMAT = 13;
 
   /** A save is due when this much is unsaved, or if more, twice what the last image took. */
   private static final long MIN_UNSAVED_BYTES = 2 << 20;

@@ -112,16 +112,16 @@ class StoredFormatsTest {
     submit(spec(), 1);
     partition.restless.restart(0);
 
-    assertThat(Codecs.parse(Image.parser(), stored(TableKeys.IMAGE)).getFormat()).isEqualTo(12);
+    assertThat(Codecs.parse(Image.parser(), stored(TableKeys.IMAGE)).getFormat()).isEqualTo(13);
   }
 
   @Test
   void aStoreOfALaterFormatIsRefusedByName() {
     MemoryStore later = new MemoryStore();
-    later.put(TableKeys.IMAGE, Image.newBuilder().setFormat(13).build().toByteArray());
+    later.put(TableKeys.IMAGE, Image.newBuilder().setFormat(14).build().toByteArray());
 
     assertThatThrownBy(() -> Partition.open(3, 4, later))
-        .hasMessageContaining("3 is stored in format 13");
+        .hasMessageContaining("3 is stored in format 14");
   }
 
   private List<Long> submit(JobSpec.Builder spec, int batches) {

@@ -43,7 +43,7 @@ public record ServerConfig(
   public static final long DEFAULT_DISK_RESERVE_BYTES = 1536L << 20;
 
   /** The version of all that servers say to each other. Raise it with any change to that. */
-  public static final int PEER_PROTOCOL = 10;
+  public static final int PEER_PROTOCOL = 11;
 
   /** Throws IllegalArgumentException, with a message for the operator, if anything is amiss. */
   public static ServerConfig read(NamedValues settings) {
