@@ -467,6 +467,12 @@ public final class JobTransitions {
     }
   }
 
+  /** Word of a failure has come after this job succeeded. Its result stays as it is. */
+  public void noteFailureAfterPass(Batch batch, int index, boolean isAnswered) {
+    batch.addLateFailure(index, isAnswered);
+    batches.changed(batch);
+  }
+
   /** Ends a running job's attempt. After a pause, if any, it goes to the head of its lane. */
   public void requeue(Started job, Attempt.Builder attempt, long pauseMs) {
     if (attempt.getEndedMs() == 0) {

@@ -107,6 +107,7 @@ public final class Batch {
   public RoaringBitmap failed;
   RoaringBitmap flaky;
   private RoaringBitmap skipped;
+  private RoaringBitmap inDoubt;
   private RoaringBitmap finallyFailed;
   private RoaringBitmap cancelledAfterFailure;
   private RoaringBitmap skippedDeletedFailure;
@@ -222,6 +223,7 @@ public final class Batch {
     failed = indexes(progress.getFailed());
     flaky = indexes(progress.getFlaky());
     skipped = indexes(progress.getSkipped());
+    inDoubt = indexes(progress.getInDoubt());
     finallyFailed = indexes(progress.getFinallyFailed());
     cancelledAfterFailure = indexes(progress.getCancelledAfterFailure());
     skippedDeletedFailure = indexes(progress.getSkippedDeletedFailure());
@@ -254,6 +256,7 @@ public final class Batch {
             .setFailed(Codecs.encode(failed))
             .setFlaky(Codecs.encode(flaky))
             .setSkipped(Codecs.encode(skipped))
+            .setInDoubt(Codecs.encode(inDoubt))
             .setFinallyFailed(Codecs.encode(finallyFailed))
             .setCancelledAfterFailure(Codecs.encode(cancelledAfterFailure))
             .setSkippedDeletedFailure(Codecs.encode(skippedDeletedFailure))
@@ -361,6 +364,7 @@ public final class Batch {
     failed = RoaringBitmap.andNot(failed, jobs);
     flaky = RoaringBitmap.andNot(flaky, jobs);
     skipped = RoaringBitmap.andNot(skipped, jobs);
+    inDoubt = RoaringBitmap.andNot(inDoubt, jobs);
     finallyFailed = RoaringBitmap.andNot(finallyFailed, jobs);
     cancelledAfterFailure = RoaringBitmap.andNot(cancelledAfterFailure, jobs);
     if (!cancelledByReason.isEmpty()) {
@@ -673,6 +677,15 @@ public final class Batch {
     failed = with(failed, index);
   }
 
+  /** For a job that has succeeded. A pass that has answered the failure is only flaky. */
+  public void addLateFailure(int index, boolean isAnswered) {
+    if (isAnswered) {
+      flaky = with(flaky, index);
+    } else {
+      inDoubt = with(inDoubt, index);
+    }
+  }
+
   public void addFinallyFailed(int index) {
     finallyFailed = with(finallyFailed, index);
   }
@@ -743,7 +756,7 @@ public final class Batch {
   int footprint() {
     long sets = footprint(succeeded) + footprint(failed) + footprint(flaky) + footprint(skipped);
     sets += footprint(finallyFailed) + footprint(cancelledAfterFailure) + footprint(deleted);
-    sets += footprint(skippedDeletedFailure);
+    sets += footprint(skippedDeletedFailure) + footprint(inDoubt);
     sets += waivers == null ? 0 : waivers.footprint();
     sets += updates == null ? 0 : updates.footprint();
     sets += sources == null ? 0 : sources.footprint();
@@ -943,6 +956,11 @@ public final class Batch {
 
   public RoaringBitmap failed() {
     return failed;
+  }
+
+  /** Those that have succeeded, but may have missed a failure that was heard of afterwards. */
+  public RoaringBitmap inDoubt() {
+    return inDoubt;
   }
 
   /** Without the {@link OldCancels}, which {@link Families} adds. */
