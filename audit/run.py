@@ -110,9 +110,11 @@ def run(folder: Path, plan: Plan) -> Path:
         try:
             fleet, followers = _gather(crowd, plan), _follow(crowd, plan)
             outsiders = _invite(crowd, plan)
-            whole = _inflict(Hand(crowd, plan.lease_s), plan)
+            hand = Hand(crowd, plan.lease_s)
+            whole = _inflict(hand, plan)
             crowd.end(crowd.winding_down)
-            if whole:
+            # A late recovery stays on the record, but the jobs must be judged all the same.
+            if whole or hand.expect_whole("all recover once the load has ended"):
                 _take_census(crowd, outsiders)
                 for follower in followers:
                     follower.catch_up()

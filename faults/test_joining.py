@@ -69,12 +69,18 @@ class JoiningTest(FaultTest):
 
         self.assertEqual(spare.wait(), 0, spare.log)
 
-    @KnownIssue("term-during-a-start-exits-143", "TERM exits with 0", sometimes=True)
+    @KnownIssue("term-during-a-start-exits-143", "TERM exits with 0")
     def test_so_it_does_while_java_starts(self) -> None:
         cluster = Cluster(self.host, "a")
-        cluster.start("a")
+        paused = self.host.folder / "paused"
+        pause = (
+            f"-XX:+UnlockDiagnosticVMOptions -XX:+PauseAtStartup -XX:PauseAtStartupFile={paused}"
+        )
+        cluster.start("a", {"SQUALL_JAVA_OPTS": pause})
+        until(paused.exists, 60, "Java begins to start")
 
         cluster.servers["a"].send(signal.SIGTERM)
+        paused.unlink()
 
         self.assertEqual(cluster.servers["a"].wait(), 0, "TERM exits with 0")
 

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Every check. `./squall selftest` runs this. Name parts to run only those: tools/selftest.sh lint examples
-# The name `merge` stands for the parts that a merge must pass.
+# The name `merge` stands for the parts that a merge must pass. `--list` prints every piece.
 #
 # Large parts are split into pieces, such as one module's tests. The pieces of all parts run side by
 # side, each on cores of its own. tools/schedule.txt says how many, and in which order.
@@ -222,6 +222,13 @@ judge_part() {
 
 if [[ ${1:-} == --piece ]]; then
   report_piece "${@:2}"
+  exit
+fi
+
+if [[ ${1:-} == --list ]]; then
+  for part in "${PARTS[@]}"; do
+    pieces_of "$part" | while read -r piece; do echo "$part${piece:+ $piece}"; done
+  done
   exit
 fi
 

@@ -146,5 +146,8 @@ def retries(history: History) -> Iterator[str]:
         allowed = job.spec.get("retries", 0)
         if not (failures == allowed + 1 if job.state == "failed" else failures <= allowed):
             yield f"{job.id} is {job.state} after {failures} failures, with {allowed} retries"
+        # A failure that was heard of late uses no retry, but makes a pass flaky.
+        late = [one for one in view.get("attempts", []) if one.get("failedUnheard")]
+        failures += job.real_failures([one.get("exitCode", 0) for one in late])
         if bool(view.get("flaky")) != (job.state == "succeeded" and failures > 0):
             yield f"{job.id} is {job.state} after {failures} failures; flaky is {view.get('flaky')}"

@@ -87,13 +87,18 @@ def tests(history: History) -> list[Json]:
     return [note.facts for note in history.record.noted("test")]
 
 
+def wronged(history: History) -> Iterator[Json]:
+    """The tests that should have passed, and did not."""
+    for test in tests(history):
+        may_fail = test["sort"] == "failing" or (test["sort"] == "flaky" and not test["retries"])
+        if state_of(test["view"]) != "succeeded" and not may_fail:
+            yield test
+
+
 def blame(history: History) -> Iterator[str]:
     """A broken machine fails no sound test."""
-    for test in tests(history):
-        state = state_of(test["view"])
-        may_fail = test["sort"] == "failing" or (test["sort"] == "flaky" and not test["retries"])
-        if state != "succeeded" and not may_fail:
-            yield f"a {test['sort']} test is {state}: {json.dumps(test)}"
+    for test in wronged(history):
+        yield f"a {test['sort']} test is {state_of(test['view'])}: {json.dumps(test)}"
 
 
 def kept_failures(history: History) -> Iterator[str]:

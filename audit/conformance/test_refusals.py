@@ -142,7 +142,12 @@ class FullDiskTest(RefusalCase):
         leases = self.take(10)
         for disk in self.cluster.disks:
             self.fill(disk, leaving=40 * MIB)
-        self.assertTrue(eventually(lambda: self.push(1) == {429}, 30), "Below the reserve")
+
+        def is_refused() -> bool:
+            self.assertEqual([], self.lost(*leases))
+            return self.push(1) == {429}
+
+        self.assertTrue(eventually(is_refused, 30), "Below the reserve")
         repeat = self.user.settle("/v1/jobs", self.calls[0].request)
         self.assertEqual(self.calls[0].reply, self.expect(repeat))
         for lease in leases:
@@ -161,6 +166,8 @@ class FullDiskTest(RefusalCase):
         self.assert_answers_were_true(self.calls)
         for lease in leases:
             self.assertEqual("ended on a short disk", self.read(lease["jobId"])["result"]["output"])
+        waiting = {job["id"] for job in self.user.all_jobs() if "result" not in job}
+        self.assertEqual(waiting, {lease["jobId"] for lease in self.take(len(waiting))})
 
     def free_and_resume(self) -> None:
         for disk in self.cluster.disks:

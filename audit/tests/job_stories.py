@@ -50,6 +50,15 @@ def ran(*endings: str | int, fails_until: int = 0, story: Story | None = None) -
     return story.census(job | {"flaky": 3 in endings and endings[-1] == 0})
 
 
+def heard_late(*, flaky: bool) -> Story:
+    """The first attempt failed, but said so only after its lease had run out."""
+    story = ran("lost", 0, fails_until=1)
+    job = story.record.calls[-1].reply["jobs"][0]
+    job["attempts"][0] |= {"failedUnheard": True, "exitCode": 3}
+    job["flaky"] = flaky
+    return story
+
+
 def left_by_the_lost(says_so: bool = True, ran_at: int = 2) -> Story:
     """The second attempt is lost after its command failed, and the third records that."""
     story = ran(3, "lost", 3, fails_until=2)
@@ -212,6 +221,7 @@ PLANTED: dict[str, dict[str, Story]] = {
     },
     "retries": {
         "a real job fails with a retry left": ran(3, fails_until=2),
+        "a late failure leaves a clean pass": heard_late(flaky=False),
         "a real job is tried too often": ran(3, 3, 0, fails_until=2),
     },
     "resumption": {
@@ -273,6 +283,7 @@ LAWFUL: dict[str, Story] = {
     "a server's pauses do not count": stuttered(lost_at(71), 6),
     "slow servers requeue a short lease late": lost_at(34, lease_s=5, slow=True),
     "slow servers cost a healthy worker a short lease": lost_by_the_unharmed(5, slow=True),
+    "a late failure makes a pass flaky": heard_late(flaky=True),
     "a real job passes on its retry": ran(3, "lost", 0, fails_until=1),
     "the next holder records a lost one's failure": left_by_the_lost(),
     "an older provisional failure is recorded last": recorded_late(fails_until=2),

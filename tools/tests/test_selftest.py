@@ -16,6 +16,7 @@ from driver.schedule import Needs, read_table, record_times, run_all
 
 PROJECT = Path(__file__).resolve().parents[2]
 SELFTEST = PROJECT / "tools/selftest.sh"
+SKIPPED = 77
 BASIC_PROGRAMS = ("bash", "dirname", "find", "getconf", "mktemp", "rm", "tail", "xargs")
 
 
@@ -71,6 +72,13 @@ class VerdictTest(unittest.TestCase):
 
 
 class ScheduleTest(unittest.TestCase):
+    def test_the_table_lists_every_piece_and_no_other(self) -> None:
+        listing = subprocess.run([SELFTEST, "--list"], capture_output=True, text=True)
+        if listing.returncode == SKIPPED:
+            self.skipTest(listing.stderr)
+        self.assertEqual(listing.returncode, 0, listing.stderr)
+        self.assertEqual(set(listing.stdout.splitlines()), read_table().keys())
+
     def test_only_tests_that_ask_for_one_core_share_and_one_not_listed_gets_four(self) -> None:
         needs = {str(n): Needs(seconds=50 + n, cores=(1, 1, 2, 4)[n % 4]) for n in range(40)}
         machine = len(os.sched_getaffinity(0))
