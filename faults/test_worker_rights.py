@@ -1,7 +1,10 @@
 """Workers with the rights and the view that containers give."""
 
 import os
+import resource
 from pathlib import Path
+
+from driver.waiting import until
 
 from faults.workers import WorkerTest
 
@@ -22,6 +25,21 @@ class RightsTest(WorkerTest):
         words = (process / "cmdline").read_text().split("\0")
         jars = {Path(jar).resolve() for jar in words[words.index("-cp") + 1].split(":")}
         self.assertLessEqual(jars, {Path(os.path.realpath(fd)) for fd in process.glob("fd/*")})
+
+    def test_a_job_that_ends_while_no_descriptor_is_free_leaves_no_process(self) -> None:
+        worker = self.worker()
+        job = self.script('sleep 300 & echo $$ $! > "$T/pids"; await end')
+        pids = until(lambda: self.host.lines("pids"), 60, "the job starts")[0]
+        command, left = (Path("/proc", pid) for pid in pids.split())
+        limits = resource.prlimit(worker.pid, resource.RLIMIT_NOFILE)
+
+        resource.prlimit(worker.pid, resource.RLIMIT_NOFILE, (3, limits[1]))
+        self.host.write("end", "")
+        until(lambda: not command.exists(), 60, "the worker collects the command")
+        resource.prlimit(worker.pid, resource.RLIMIT_NOFILE, limits)
+
+        self.output(job)
+        self.assertFalse(left.exists())
 
     def test_in_a_pod_a_job_ranks_above_its_worker_and_sees_the_pods_figures(self) -> None:
         figures = self.host.write("meminfo", "MemTotal: 2097152 kB\n")

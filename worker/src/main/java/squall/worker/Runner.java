@@ -173,7 +173,7 @@ public interface Runner {
      */
     default void sampledCpu(long spanMs, boolean wanted, double lostMs) {}
 
-    /** It is about to end, and its command was never tried. */
+    /** It is about to end, and its command has certainly not begun. */
     default void neverRan() {}
 
     /** If the job was asked to save, this is its answer, and it is stopped. */

@@ -93,6 +93,22 @@ class MachineTroubleTest extends OnACluster {
     assertThat(yard.lines("w.log")).anyMatch(line -> line.contains("ulimit -n"));
   }
 
+  @Test
+  void aJobThatMayRunOnlyOnceWaitsForAMachineThatCanStartIt() throws Exception {
+    Process worker = startInNamespace(TMPFS.formatted("nr_inodes=64"));
+    yard.awaitMachines(1);
+    shell("cd /proc/%d/root%s/work && touch $(seq 64)".formatted(worker.pid(), yard.dir));
+    String id = yard.submit("echo >> $DIR/runs", "--at-most-once");
+    eventually(
+        () ->
+            outcomes(yard.client.job(id)).contains(OUTCOME_RELEASED)
+                || yard.client.job(id).hasResult());
+    yard.worker("sound");
+
+    assertThat(yard.ended(id).getState()).isEqualTo(JOB_STATE_SUCCEEDED);
+    assertThat(yard.lines("runs")).hasSize(1);
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

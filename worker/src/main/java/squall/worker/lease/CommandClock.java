@@ -24,7 +24,7 @@ public final class CommandClock {
     runsFromMs = nowMs;
   }
 
-  /** Its runner has given the attempt up without trying the command. */
+  /** Its runner has given the attempt up, and the command has certainly not begun. */
   void onGivenUp() {
     givenUp = true;
   }

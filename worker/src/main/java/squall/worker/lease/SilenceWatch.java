@@ -8,6 +8,7 @@ import squall.api.Durations;
 import squall.api.Lease;
 import squall.api.Outcome;
 import squall.worker.Alarm;
+import squall.worker.Callbacks;
 import squall.worker.Runner;
 import squall.worker.Scheduler;
 
@@ -62,7 +63,7 @@ final class SilenceWatch {
     watches.put(held, new Watch(limitMs, ASKED));
     Runner.Run run = held.run();
     if (run != null) {
-      var _ = run.silentMs().thenAcceptAsync(ms -> judge(held, run, limitMs, ms), scheduler);
+      Callbacks.then(run.silentMs(), scheduler, ms -> judge(held, run, limitMs, ms));
     }
   }
 

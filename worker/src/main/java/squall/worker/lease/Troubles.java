@@ -19,6 +19,7 @@ import squall.api.Outcome;
 import squall.api.Report;
 import squall.api.Strikes;
 import squall.worker.AttemptResult;
+import squall.worker.Callbacks;
 import squall.worker.Scheduler;
 import squall.worker.Texts;
 import squall.worker.Trouble;
@@ -132,12 +133,11 @@ final class Troubles {
         });
   }
 
-  /** A future would hide what the task throws, and the lease would be renewed for ever. */
   void whenKnown(CompletableFuture<Boolean> isBlamed, Consumer<Boolean> task) {
     if (isBlamed.isDone()) {
       task.accept(isBlamed.join());
     } else {
-      var _ = isBlamed.thenAccept(blamed -> scheduler.execute(() -> task.accept(blamed)));
+      Callbacks.then(isBlamed, scheduler, task);
     }
   }
 

@@ -29,6 +29,7 @@ public final class Processes {
   /** Its user and system time, and those of the children that it has waited for. */
   private static final int FIRST_TIME = 11;
 
+  private static final int PAGE_BYTES = 4_096;
   private static final int TIMES = 4;
   private static final int TICK_MS = 10;
   private static final long FORKED_WITHOUT_EXEC = 0x40;
@@ -39,9 +40,9 @@ public final class Processes {
   public record Memory(long nowKib, long peakKib) {}
 
   /** The processes that became our children when their parents ended. */
-  public static List<Integer> orphans() {
+  public static List<Integer> orphans() throws Descriptor.Unavailable {
     List<Integer> pids = new ArrayList<>();
-    addNumbers(read(ORPHANS), pids);
+    addNumbers(readOrFail(ORPHANS), pids);
     return pids;
   }
 
@@ -64,8 +65,8 @@ public final class Processes {
   }
 
   /** The mark that {@link Spawner} gave it or an ancestor. */
-  public static long mark(int pid) {
-    String limit = field(read("/proc/" + pid + "/limits"), "Max file locks");
+  public static long mark(int pid) throws Descriptor.Unavailable {
+    String limit = field(readOrFail("/proc/" + pid + "/limits"), "Max file locks");
     return Character.isDigit(limit.charAt(0)) ? Long.parseUnsignedLong(limit) : Spawner.UNMARKED;
   }
 
@@ -262,6 +263,22 @@ public final class Processes {
   private static String field(String text, String name) {
     int at = text.indexOf("\n" + name);
     return at < 0 ? "0" : new StringTokenizer(text.substring(at + 1 + name.length())).nextToken();
+  }
+
+  /** Tells a file that the machine could not open just now from one that is gone or hidden. */
+  private static String readOrFail(String path) throws Descriptor.Unavailable {
+    try (Descriptor file = Descriptor.open(Path.of(path))) {
+      StringBuilder text = new StringBuilder();
+      byte[] page = new byte[PAGE_BYTES];
+      for (int count = file.read(page); count != 0; count = file.read(page)) {
+        text.append(new String(page, 0, Math.max(0, count), ISO_8859_1));
+      }
+      return text.toString();
+    } catch (Descriptor.Unavailable e) {
+      throw e;
+    } catch (IOException _) {
+      return "";
+    }
   }
 
   static String read(String path) {

@@ -66,6 +66,15 @@ public final class Spawner {
     }
   }
 
+  /** The process was killed, but only after its command may have begun. */
+  public static final class CutShort extends IOException {
+    private static final long serialVersionUID = 1;
+
+    private CutShort(IOException cause) {
+      super(cause.getMessage(), cause);
+    }
+  }
+
   private Spawner() {}
 
   /** Starts a command that reads {@code input} and writes to {@code output}. */
@@ -123,6 +132,9 @@ public final class Spawner {
       if (e.call == SystemCall.FACCESSAT && (e.errno == EACCES || e.errno == ENOENT)) {
         refused.add(program);
         return spawn(command, mark, input, output, errors, refused);
+      }
+      if (e.call == SystemCall.CLONE && e.errno == Libc.EINTR) {
+        throw new CutShort(e);
       }
       if (e.errno == EIO
           && (e.call == SystemCall.EXECVE
@@ -226,7 +238,7 @@ public final class Spawner {
     } catch (IOException e) {
       Child.killGroupOf(pid);
       Libc.WAIT4.call(pid);
-      throw e;
+      throw new CutShort(e);
     }
   }
 }

@@ -25,7 +25,7 @@ public final class Views {
     return Files.isDirectory(seenBy(pid, folder)) && !shows(pid, folder);
   }
 
-  public static boolean isOfAJob(int pid) {
+  public static boolean isOfAJob(int pid) throws IOException {
     return Processes.mark(pid) >= LEAST_MARK;
   }
 

@@ -26,6 +26,7 @@ import squall.client.FrameChannel;
 import squall.client.ServerUrl;
 import squall.client.SquallClient;
 import squall.client.SquallException;
+import squall.worker.Callbacks;
 import squall.worker.connection.ServerTransport;
 
 /**
@@ -113,8 +114,7 @@ public final class NetworkLink implements ServerTransport {
   public void files(String jobId, Consumer<Optional<Files>> answer) {
     CompletableFuture<Files> reply = new CompletableFuture<>();
     ask(JobsGrpc.getGetFilesMethod(), JobRequest.newBuilder().setId(jobId).build(), reply);
-    var _ =
-        reply.whenCompleteAsync((files, _) -> answer.accept(Optional.ofNullable(files)), scheduler);
+    Callbacks.then(reply.handle((files, _) -> Optional.ofNullable(files)), scheduler, answer);
   }
 
   /** Makes one try at a call, and waits for it. For any thread but the scheduler's. */

@@ -305,6 +305,9 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
       onGone(UNSTARTED);
       return;
     }
+    if (!Supervisor.mayHaveBegun(e)) {
+      events.neverRan();
+    }
     boolean mayBeJobsDoing =
         e instanceof Spawner.Unreadable
             || (e instanceof Supervisor.Stuck && site.isPastWorkersFiles())

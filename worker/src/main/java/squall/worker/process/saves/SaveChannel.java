@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import squall.api.Cause;
 import squall.api.Limits;
 import squall.api.Outcome;
+import squall.worker.Callbacks;
 import squall.worker.Runner;
 import squall.worker.Trouble;
 import squall.worker.lease.Signals;
@@ -438,14 +439,14 @@ public final class SaveChannel
     if (signal.isEmpty() || file == null) {
       return false;
     }
-    var _ =
-        spawned.thenRunAsync(
-            () -> {
-              if (!sealed) {
-                action.accept(signal.get());
-              }
-            },
-            loop);
+    Callbacks.then(
+        spawned,
+        loop,
+        _ -> {
+          if (!sealed) {
+            action.accept(signal.get());
+          }
+        });
     return true;
   }
 

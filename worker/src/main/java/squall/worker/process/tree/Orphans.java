@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.function.IntToLongFunction;
 import squall.worker.linux.Child;
+import squall.worker.linux.Descriptor;
 import squall.worker.linux.EventLoop;
 import squall.worker.linux.Processes;
 
@@ -18,8 +18,12 @@ import squall.worker.linux.Processes;
  * event loop.
  */
 final class Orphans {
+  interface Marks {
+    long of(int pid) throws Descriptor.Unavailable;
+  }
+
   private final EventLoop loop;
-  private final IntToLongFunction markOf;
+  private final Marks markOf;
   private final BiConsumer<Long, Child.Remains> onReaped;
   private final Map<Integer, Long> marks = new HashMap<>();
   private final Map<Long, List<Integer>> living = new HashMap<>();
@@ -27,10 +31,13 @@ final class Orphans {
   /** The marks of those just reaped, which may have left us children since the list was read. */
   private final Set<Long> reaped = new HashSet<>();
 
+  /** The machine was short of something, so the list may lack some. */
+  private boolean partial;
+
   private long listedInTurn = -1;
   private long listedAtMs = Long.MIN_VALUE;
 
-  Orphans(EventLoop loop, IntToLongFunction markOf, BiConsumer<Long, Child.Remains> onReaped) {
+  Orphans(EventLoop loop, Marks markOf, BiConsumer<Long, Child.Remains> onReaped) {
     this.markOf = markOf;
     this.loop = loop;
     this.onReaped = onReaped;
@@ -43,9 +50,20 @@ final class Orphans {
     }
     living.clear();
     reaped.clear();
+    try {
+      list();
+      partial = false;
+    } catch (Descriptor.Unavailable _) {
+      partial = true;
+    }
+    listedInTurn = loop.turn();
+    listedAtMs = loop.nowMs();
+  }
+
+  private void list() throws Descriptor.Unavailable {
     for (int pid : Processes.orphans()) {
       Long known = marks.get(pid);
-      long mark = known != null ? known : markOf.applyAsLong(pid);
+      long mark = known != null ? known : markOf.of(pid);
       Child.Remains remains = Child.reap(pid).orElse(null);
       if (remains != null) {
         marks.remove(pid);
@@ -56,8 +74,6 @@ final class Orphans {
         living.computeIfAbsent(mark, _ -> new ArrayList<>()).add(pid);
       }
     }
-    listedInTurn = loop.turn();
-    listedAtMs = loop.nowMs();
   }
 
   List<Integer> of(long mark) {
@@ -66,6 +82,6 @@ final class Orphans {
 
   /** Whether the list proves that none bore this mark. */
   boolean noneOf(long mark) {
-    return !living.containsKey(mark) && !reaped.contains(mark);
+    return !partial && !living.containsKey(mark) && !reaped.contains(mark);
   }
 }

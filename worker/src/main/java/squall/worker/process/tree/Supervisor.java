@@ -260,7 +260,7 @@ public final class Supervisor {
   }
 
   /** A process that has changed its limit on locks is known by its job's namespace or folder. */
-  private long markOf(int pid) {
+  private long markOf(int pid) throws Descriptor.Unavailable {
     long mark = Processes.mark(pid);
     if (tags.isOurs(mark)) {
       return mark;
@@ -321,6 +321,13 @@ public final class Supervisor {
           orphans.refresh(REAP_MS / 2);
           keepReaping();
         });
+  }
+
+  /** Whether a command may have begun, though its start failed with this. */
+  public static boolean mayHaveBegun(Exception failure) {
+    return !(failure instanceof IOException)
+        || failure instanceof Stuck
+        || failure instanceof Spawner.CutShort;
   }
 
   /** A start was given up, with its thread still waiting. */
