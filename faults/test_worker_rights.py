@@ -32,8 +32,10 @@ class RightsTest(WorkerTest):
         pids = until(lambda: self.host.lines("pids"), 60, "the job starts")[0]
         command, left = (Path("/proc", pid) for pid in pids.split())
         limits = resource.prlimit(worker.pid, resource.RLIMIT_NOFILE)
+        used = {int(number) for number in os.listdir(f"/proc/{worker.pid}/fd")}
+        lowest_free = min(set(range(len(used) + 1)) - used)
 
-        resource.prlimit(worker.pid, resource.RLIMIT_NOFILE, (3, limits[1]))
+        resource.prlimit(worker.pid, resource.RLIMIT_NOFILE, (lowest_free, limits[1]))
         self.host.write("end", "")
         until(lambda: not command.exists(), 60, "the worker collects the command")
         resource.prlimit(worker.pid, resource.RLIMIT_NOFILE, limits)

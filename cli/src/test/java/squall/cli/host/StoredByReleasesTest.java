@@ -61,7 +61,7 @@ class StoredByReleasesTest {
     "0.3.0, true",
     "0.4.0, true",
     "0.5.0, true",
-    "0.6.0, true"
+    "f2ec0117, true"
   })
   void onAReleasesDataThisVersionAnswersAsThatReleaseDid(String release, boolean epochsSkip)
       throws Exception {
@@ -112,10 +112,10 @@ class StoredByReleasesTest {
   /**
    * The release left suites whose cases had failed before a retry, a save, a hand-back, a cancel or
    * a rerun. Each then passes, skips or omits the failed case. It also left suspects, provisional
-   * failures, and merges whose sources were deleted. From 0.6.0 on, some jobs were updated too.
+   * failures, and merges whose sources were deleted. From f2ec0117 on, some jobs were updated too.
    */
   @ParameterizedTest
-  @ValueSource(strings = {"0.5.0", "0.6.0"})
+  @ValueSource(strings = {"0.5.0", "f2ec0117"})
   void jobsThatAReleaseLeftUnfinishedGetTheVerdictsThatItWouldHaveGiven(String release)
       throws Exception {
     unpack(Path.of("src/test/resources/releases", release + ".zip"));
