@@ -15,7 +15,7 @@ public final class ScarceThings {
   /**
    * One thing that a job needs.
    *
-   * @param name those of resources and pools sort before labels
+   * @param name no other thing has it. Those of resources and pools sort before labels
    * @param count 0 for a label, of which a job uses as much as it has slots
    */
   public record Need(String name, int count) {
@@ -34,8 +34,13 @@ public final class ScarceThings {
     if (!pool.isEmpty()) {
       needs.add(new Need(pool(pool), 1));
     }
-    new TreeMap<>(labels).forEach((name, value) -> needs.add(new Need(name + "=" + value, 0)));
+    new TreeMap<>(labels).forEach((name, value) -> needs.add(new Need(label(name, value), 0)));
     return List.copyOf(needs);
+  }
+
+  /** Its name and its value may be any text, so the name's length tells where that ends. */
+  private static String label(String name, String value) {
+    return "=" + name.length() + ":" + name + value;
   }
 
   public static String pool(String name) {

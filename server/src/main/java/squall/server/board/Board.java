@@ -20,9 +20,12 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import squall.core.model.PoolKeys;
 import squall.core.model.TeamKeys;
 import squall.core.proto.Hints;
@@ -39,13 +42,17 @@ import squall.server.route.HintListener;
  * One server's picture of the work that waits in all partitions, made from their hints. It is some
  * milliseconds old, so it only steers: every partition checks what it is asked for. Its size
  * follows the active lanes, not their jobs, and a hint or a grant touches only the lanes that it
- * names. The front's loop owns it.
+ * names. The front's loop owns it. After an exception it is built again from full hints, since it
+ * holds nothing that the partitions do not.
  */
 public final class Board implements HintListener {
   /** The partition that keeps queues' settings and the brake, and tells the others. */
   public static final int POLICY_HOME = 0;
 
+  private static final Logger LOG = LoggerFactory.getLogger(Board.class);
+
   private static final int AGEING_MS = 500;
+  private static final int BETWEEN_ERRORS_MS = 10_000;
 
   private final Loop loop;
   private final List<PartitionHints> partitions;
@@ -54,8 +61,8 @@ public final class Board implements HintListener {
   private final Map<String, QueueView> teams = new LinkedHashMap<>();
   private final NavigableMap<String, QueueView> teamsByPrefix = new TreeMap<>();
   private final Map<LaneKey, Line> lines = new HashMap<>();
-  private final ShapeGroups groups = new ShapeGroups();
-  private final ThingShares things = new ThingShares();
+  private ShapeGroups groups = new ShapeGroups();
+  private ThingShares things = new ThingShares();
   private final List<IntConsumer> partitionListeners = new ArrayList<>();
   private final SetMultimap<Long, Line> linesBySweep = LinkedHashMultimap.create();
   private final Set<Line> preempting = new LinkedHashSet<>();
@@ -76,6 +83,11 @@ public final class Board implements HintListener {
   private long agedMs = Long.MIN_VALUE;
   private boolean prefixChanged;
   private long lastLine;
+
+  /** The lines up to this ID were dropped when it was last built again. */
+  private long droppedLines;
+
+  private long quietUntilMs = Long.MIN_VALUE;
   private long grants;
   private long changesHeard;
 
@@ -102,9 +114,12 @@ public final class Board implements HintListener {
    * them, since those would get its machines first. This takes note of which lanes those now are.
    */
   public void reviewWaitingPriorities(QueueView queue) {
-    if (queue.noteWaitingPriorities()) {
-      queue.contenders.forEach(contender -> contender.announce(PartitionHints.ALL, workListener));
-    }
+    change(
+        () -> {
+          if (queue.noteWaitingPriorities()) {
+            queue.contenders.forEach(it -> it.announce(PartitionHints.ALL, workListener));
+          }
+        });
   }
 
   /** Is told when {@link #preempting} grows. It must not call the board. */
@@ -127,7 +142,11 @@ public final class Board implements HintListener {
 
   @Override
   public void heard(int partition, Hints hints) {
-    PartitionHints view = partitions.get(partition);
+    change(() -> take(partitions.get(partition), hints));
+    partitionListeners.forEach(listener -> listener.accept(partition));
+  }
+
+  private void take(PartitionHints view, Hints hints) {
     view.heardMs = hints.getTotalsOnly() ? view.heardMs : loop.nowMs();
     view.diskShort = hints.getDiskShort();
     view.memory = hints.getMemory();
@@ -138,14 +157,61 @@ public final class Board implements HintListener {
     boolean branched = hints.getBranch() != view.branch;
     if (hints.getTotalsOnly()) {
       view.takeTotals(hints);
-    } else if (branched && !hints.getFull()) {
+    } else if ((branched || view.dropped) && !hints.getFull()) {
       view.version = 0; // What it has may be of a lost history, so it asks for everything.
-    } else if (hints.getVersion() > view.version || rewound || branched) {
+    } else if (hints.getVersion() > view.version || rewound || branched || view.dropped) {
       view.branch = hints.getBranch();
+      view.dropped = false;
       apply(view, hints);
     }
     rerankIfTurned(view, granted);
-    partitionListeners.forEach(listener -> listener.accept(partition));
+  }
+
+  /** Runs a search that changes nothing but the board. Null if it finds nothing, or throws. */
+  public <T> @Nullable T search(Supplier<@Nullable T> search) {
+    try {
+      return search.get();
+    } catch (RuntimeException bug) {
+      dropAll(bug);
+      return null;
+    }
+  }
+
+  private void change(Runnable change) {
+    try {
+      change.run();
+    } catch (RuntimeException bug) {
+      dropAll(bug);
+    }
+  }
+
+  /** Others may still hold its lines and queues, so those are left as if their jobs had gone. */
+  private void dropAll(RuntimeException bug) {
+    if (loop.nowMs() >= quietUntilMs) {
+      quietUntilMs = loop.nowMs() + BETWEEN_ERRORS_MS;
+      LOG.error("The picture of the waiting work is in doubt, and is being built again", bug);
+    }
+    for (Line line : lines.values()) {
+      line.lanes.clear();
+      line.startable = 0;
+    }
+    for (Map<String, QueueView> kind : List.of(queues, pools, teams)) {
+      kind.values().forEach(QueueView::drop);
+      kind.clear();
+    }
+    partitions.forEach(PartitionHints::drop);
+    Stream.of(preempting, standingBy, ageing, joined).forEach(Set::clear);
+    teamsByPrefix.clear();
+    lines.clear();
+    linesBySweep.clear();
+    groups = new ShapeGroups();
+    things = new ThingShares();
+    droppedLines = lastLine;
+  }
+
+  /** Whether it is being built again, and still lacks some partition's work. */
+  boolean isPartial() {
+    return partitions.stream().anyMatch(partition -> partition.dropped);
   }
 
   @Override
@@ -153,7 +219,7 @@ public final class Board implements HintListener {
     PartitionHints view = partitions.get(partition);
     boolean granted = view.grants();
     view.stalled = true;
-    rerankIfTurned(view, granted);
+    change(() -> rerankIfTurned(view, granted));
   }
 
   /** How many changes of lanes and queues it has heard since it was last asked. */
@@ -165,6 +231,12 @@ public final class Board implements HintListener {
 
   /** Counts a grant that is on its way, so that the same jobs are not asked for twice. */
   public void asked(LaneView lane, int jobs) {
+    if (lane.line.id > droppedLines) {
+      change(() -> serve(lane, jobs));
+    }
+  }
+
+  private void serve(LaneView lane, int jobs) {
     Line line = lane.line;
     QueueView queue = line.queue();
     QueueView sharer = line.sharer();
@@ -183,7 +255,9 @@ public final class Board implements HintListener {
 
   /** The grant was answered, or failed. */
   public void settled(LaneView lane, int jobs) {
-    addPending(lane, -jobs);
+    if (lane.line.id > droppedLines) {
+      change(() -> addPending(lane, -jobs));
+    }
   }
 
   /** How many grants this server has asked for since the last one from a line. */
@@ -278,7 +352,7 @@ public final class Board implements HintListener {
   public void saveFor(QueueView team, @Nullable LaneView wide) {
     if (!Objects.equals(wide, team.savingFor)) {
       team.savingFor = wide;
-      rerankForRoom(team);
+      change(() -> rerankForRoom(team));
     }
   }
 
@@ -286,7 +360,7 @@ public final class Board implements HintListener {
   public void saveForUrgent(QueueView team, int priority) {
     if (priority != team.leastPriority) {
       team.leastPriority = priority;
-      rerankForRoom(team);
+      change(() -> rerankForRoom(team));
     }
   }
 
@@ -319,7 +393,7 @@ public final class Board implements HintListener {
     for (PartitionHints view : partitions) {
       boolean granted = view.grants();
       view.cramped = stopped.get(view.number);
-      rerankIfTurned(view, granted);
+      change(() -> rerankIfTurned(view, granted));
     }
   }
 
@@ -345,7 +419,7 @@ public final class Board implements HintListener {
   }
 
   public boolean hasHeardAll() {
-    return partitions.stream().allMatch(partition -> partition.heardMs != 0);
+    return partitions.stream().allMatch(partition -> partition.heardMs != 0) && !isPartial();
   }
 
   /** While grants are paused, no lane has jobs to give. */
@@ -353,7 +427,7 @@ public final class Board implements HintListener {
     for (PartitionHints view : partitions) {
       boolean granted = view.grants();
       view.paused = paused;
-      rerankIfTurned(view, granted);
+      change(() -> rerankIfTurned(view, granted));
     }
   }
 

@@ -68,7 +68,7 @@ public final class HintPoller {
       boolean hopeless = silent[partition] && board.isStalled(partition);
       answers.add(hopeless ? CompletableFuture.completedFuture(false) : ask(partition));
     }
-    return Calls.all(answers).thenApply(heard -> !heard.contains(false));
+    return Calls.all(answers).thenApply(heard -> !heard.contains(false) && !board.isPartial());
   }
 
   private CompletableFuture<Boolean> ask(int partition) {
@@ -78,8 +78,11 @@ public final class HintPoller {
     Calls.whenDone(
         partitions.query(partition, query),
         reply -> {
-          answered(partition, reply);
-          heard.complete(true);
+          try {
+            answered(partition, reply);
+          } finally {
+            heard.complete(true);
+          }
         },
         _ -> {
           unanswered(partition, askedMs);
@@ -105,9 +108,12 @@ public final class HintPoller {
         reply -> {
           // An answer that was long held does not put off the next question, or news would wait.
           long freshFromMs = Math.max(askedMs, board.heardMs(partition));
-          answered(partition, reply);
-          watchedMs[partition] = board.heardMs(partition);
-          watchAt(partition, Math.max(loop.nowMs(), freshFromMs + freshMs()));
+          try {
+            answered(partition, reply);
+          } finally {
+            watchedMs[partition] = board.heardMs(partition);
+            watchAt(partition, Math.max(loop.nowMs(), freshFromMs + freshMs()));
+          }
         },
         _ -> {
           unanswered(partition, askedMs);

@@ -30,6 +30,9 @@ final class PartitionHints {
   volatile boolean cramped;
   MemoryUse memory = MemoryUse.getDefaultInstance();
 
+  /** The board has forgotten its lanes and queues, so only full hints will do. */
+  boolean dropped;
+
   /** Totals come more often than queues and lanes. */
   private long totalsVersion;
 
@@ -43,6 +46,12 @@ final class PartitionHints {
       totals = hints.getTotals();
       totalsVersion = hints.getVersion();
     }
+  }
+
+  void drop() {
+    dropped = true;
+    version = 0;
+    lanes.clear();
   }
 
   /** Whether it is worth asking for jobs. */

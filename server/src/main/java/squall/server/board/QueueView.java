@@ -75,9 +75,9 @@ public final class QueueView {
   /** For a team: see {@link Board#saveForUrgent}. */
   int leastPriority = Integer.MIN_VALUE;
 
-  final Map<Integer, QueuePart> parts = new SmallMap<>();
-  final Set<Line> lines = new SmallSet<>();
-  final Set<Contender> contenders = new SmallSet<>();
+  Map<Integer, QueuePart> parts = new SmallMap<>();
+  Set<Line> lines = new SmallSet<>();
+  Set<Contender> contenders = new SmallSet<>();
 
   /** By sweep, for those that have lines of their own. */
   final Map<Long, Turns> sweepTurns = new SmallMap<>();
@@ -146,6 +146,14 @@ public final class QueueView {
     if (team != null) {
       team.countHeld(thing, amount);
     }
+  }
+
+  /** Leaves it with nothing to give or to review. */
+  void drop() {
+    parts = new SmallMap<>();
+    lines = new SmallSet<>();
+    contenders = new SmallSet<>();
+    savingFor = null;
   }
 
   void joinTeam(@Nullable QueueView other) {

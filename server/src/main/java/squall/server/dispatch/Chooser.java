@@ -70,11 +70,16 @@ final class Chooser {
 
   /** Null if nothing fits, or if the pull is to keep its room for now. */
   @Nullable Choice choose(Pull pull) {
+    Choice choice = board.search(() -> chooseAndSetApart(pull));
+    pull.unsuited.clear();
+    return choice;
+  }
+
+  private @Nullable Choice chooseAndSetApart(Pull pull) {
     Choice choice = chooseBesideKept(pull);
     for (Line line : pull.unsuited) {
       board.setApart(line, Objects.requireNonNull(line.lackedLabel(pull.labels)));
     }
-    pull.unsuited.clear();
     return choice;
   }
 

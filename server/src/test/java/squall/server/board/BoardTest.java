@@ -120,6 +120,51 @@ final class BoardTest {
     assertThat(board.queues()).map(QueueView::name).containsExactly("new");
   }
 
+  @Test
+  void aBoardThatHasThrownIsBuiltAgainFromFullHints() {
+    board.heard(1, full(lane(1, Shape.newBuilder().putRequire("rig", "0"))));
+    LaneView before = lines().findFirst().orElseThrow().lanes().getFirst();
+    board.asked(before, 1);
+    board.onNewWork(
+        _ -> {
+          throw new IllegalStateException("A bug");
+        });
+
+    board.heard(0, full(lane(2, Shape.newBuilder())));
+    board.onNewWork(_ -> {});
+
+    assertThat(before.line().hasAvailable()).isFalse();
+    Hints partial = full(lane(3, Shape.newBuilder())).toBuilder().setFull(false).build();
+    board.heard(1, partial);
+    assertThat(List.of(board.version(0), board.version(1))).containsOnly(0L);
+    assertThat(lines()).isEmpty();
+    board.heard(0, full(lane(2, Shape.newBuilder())));
+    board.heard(1, full(lane(1, Shape.newBuilder().putRequire("rig", "0"))));
+    board.settled(before, 1);
+    assertThat(lines()).map(Line::available).containsExactly(3L, 3L);
+    assertThat(board.hasWork()).isTrue();
+  }
+
+  @Test
+  void needsThatReadAlikeAreKeptApart() {
+    board.heard(1, full(lane(9, Shape.newBuilder())));
+    Shape.Builder shape = Shape.newBuilder().putRequire("a", "b=c").putRequire("a=b", "c");
+    board.heard(0, full(lane(1, shape.setPool("a=b").putRequire("%a", "b"))));
+
+    board.heard(0, Hints.newBuilder().setVersion(++version).setFull(true).build());
+
+    assertThat(lines()).map(Line::available).containsExactly(3L);
+  }
+
+  private static LaneHint.Builder lane(int id, Shape.Builder shape) {
+    LaneKey.Builder key = LaneKey.newBuilder().setQueue("q").setShape(shape.setSlots(1));
+    return LaneHint.newBuilder().setId(id).setKey(key).setWaiting(3).setStartable(3);
+  }
+
+  private Hints full(LaneHint.Builder lane) {
+    return Hints.newBuilder().setVersion(++version).setFull(true).addLanes(lane).build();
+  }
+
   private @Nullable Rank bestOfAll(Fit fit) {
     return lines()
         .filter(line -> line.available() > 0 && fit.allows(line))
