@@ -22,6 +22,7 @@ A file describes the code of its own time, and its figures are of the commits th
 - [Servers that have gone back in time](gone-back.md)
 - [IDs and epochs skip ahead when a history may have been lost](ids-and-epochs.md)
 - [Replicas compare a hash on their ticks](state-checks.md)
+- [No input halts the cluster](no-input-halts.md)
 - [Healing with no operator](healing.md)
 - [An election after 0.3 s](quick-elections.md)
 - [Telling a dead peer from a dead connection](peer-links.md)

@@ -71,7 +71,13 @@ public final class Partition {
     view = new PartitionView(state);
     RowFilters rowFilters = new RowFilters(view);
     grants =
-        new Grants(state.now, state.batches, state.queues, state.transitions, new JobViews(view));
+        new Grants(
+            state.now,
+            state.batches,
+            state.queues,
+            state.transitions,
+            state.recounts,
+            new JobViews(view));
     orders = new Orders(state, leases, rowFilters);
     queries = new Queries(view, rowFilters);
     hashes = new StateHashes(state);
@@ -82,7 +88,10 @@ public final class Partition {
     return new Partition(new State(number, partitions, store));
   }
 
-  /** Is told when a lease cannot be described. It is then granted to nobody, and runs out. */
+  /**
+   * Is told of a bug that a grant got past. A lease that cannot be described is granted to nobody,
+   * and runs out. A lane that has lost its jobs is counted anew.
+   */
   public void onLeaseFailure(Consumer<RuntimeException> listener) {
     grants.onFailure(listener);
   }

@@ -17,6 +17,7 @@ import com.tngtech.archunit.core.domain.JavaModifier;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import org.junit.jupiter.api.Test;
+import squall.core.replay.OldAvoidances;
 import squall.core.replay.OldCancels;
 import squall.core.replay.OldStartedImage;
 import squall.core.replay.Watches;
@@ -43,7 +44,9 @@ final class PackagesTest {
   /** With the parts of it that read the data of earlier releases. */
   private static final DescribedPredicate<JavaClass> STATE =
       resideInAPackage("squall.core.state..")
-          .or(belongToAnyOf(OldCancels.class, OldStartedImage.class, Watches.class));
+          .or(
+              belongToAnyOf(
+                  OldAvoidances.class, OldCancels.class, OldStartedImage.class, Watches.class));
 
   @Test
   void eachPackageUsesOnlyThoseBelowIt() {

@@ -149,6 +149,48 @@ class StoredByReleasesTest {
     }
   }
 
+  /** These archives are made by tools/record_halts.py. */
+  @ParameterizedTest
+  @CsvSource({
+    "elsewhere-logged, 3",
+    "elsewhere-saved, 4",
+    "nameless-logged, 3",
+    "nameless-saved, 4"
+  })
+  void aClusterThatAReleaseHaltedOnAtEveryStartRunsAllItsJobs(String cause, int jobs)
+      throws Exception {
+    unpack(Path.of("src/test/resources/releases", "halted-" + cause + ".zip"));
+
+    Process server = start();
+    try {
+      awaitHealthy(server);
+      // The old workers are gone, and the recorded leases would last for ten minutes.
+      for (JsonNode job : listAll()) {
+        if (job.get("state").asText().equals("JOB_STATE_RUNNING")) {
+          JsonNode epoch = JSON.createObjectNode().set("epoch", job.get("epoch"));
+          send("/v1/jobs/" + job.get("id").asText() + "/release", epoch);
+        }
+      }
+      Process worker = startWorker();
+      try {
+        assertThat(listAll().valueStream().map(job -> awaitEnd(job.get("id").asText())))
+            .map(job -> job.get("state").asText())
+            .hasSize(jobs)
+            .containsOnly("JOB_STATE_SUCCEEDED");
+      } finally {
+        worker.destroy();
+        worker.waitFor();
+      }
+    } finally {
+      server.destroyForcibly().waitFor();
+    }
+  }
+
+  private JsonNode listAll() throws IOException, InterruptedException {
+    JsonNode all = JSON.readTree("{\"selector\": {\"queue\": \"default\"}}");
+    return JSON.readTree(send("/v1/query/list", all).body()).get("jobs");
+  }
+
   private void awaitHealthy(Process server) {
     await()
         .atMost(Duration.ofMinutes(2))

@@ -88,7 +88,7 @@ final class BatchCommands {
       } else {
         state.watches.begin(batch);
       }
-      if (now.format() >= 11 && sweep.getRerunOf() != 0 && waits(header.getSpec())) {
+      if (now.format() >= 12 && sweep.getRerunOf() != 0 && waits(header.getSpec())) {
         state.queues.changeTotals().addUncheckedReruns(id);
       }
       reply.addBatches(id);

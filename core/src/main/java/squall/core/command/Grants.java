@@ -6,8 +6,10 @@ import squall.core.model.Lengths;
 import squall.core.proto.Grant;
 import squall.core.proto.Granted;
 import squall.core.query.JobViews;
+import squall.core.replay.OldAvoidances;
 import squall.core.state.ApplyContext;
 import squall.core.state.JobTransitions;
+import squall.core.state.LaneRecounts;
 import squall.core.state.batch.Batch;
 import squall.core.state.batch.Batches;
 import squall.core.state.queue.Bucket;
@@ -32,6 +34,7 @@ public final class Grants {
   private final Batches batches;
   private final Queues queues;
   private final JobTransitions transitions;
+  private final LaneRecounts recounts;
   private final JobViews views;
   private final AtMostOnce atMostOnce;
   private Consumer<RuntimeException> onFailure =
@@ -53,11 +56,13 @@ public final class Grants {
       Batches batches,
       Queues queues,
       JobTransitions transitions,
+      LaneRecounts recounts,
       JobViews views) {
     this.now = now;
     this.batches = batches;
     this.queues = queues;
     this.transitions = transitions;
+    this.recounts = recounts;
     this.views = views;
     atMostOnce = new AtMostOnce(transitions, now);
   }
@@ -92,6 +97,10 @@ public final class Grants {
     int skipsBefore = skipsLeft;
     long hintedMs = lane.oldestMs();
     while (left > 0 && lane.waiting() > 0 && bytesLeft > stopAt && skipsLeft > 0) {
+      if (!lane.hasEntry()) {
+        recount(lane);
+        continue;
+      }
       Batch batch = batches.find(lane.firstBatch());
       if (lane.length() < grant.getMinLength() && keepsInStep(lane, batch)) {
         break;
@@ -102,7 +111,7 @@ public final class Grants {
         skipsLeft--;
         continue;
       }
-      if (skipsLeft < skipsBefore && now.format() >= 11 && queues.hasFallenBehind(lane, hintedMs)) {
+      if (skipsLeft < skipsBefore && now.format() >= 12 && queues.hasFallenBehind(lane, hintedMs)) {
         // The front chose it for jobs that have left, and will choose again by this answer's hints.
         break;
       }
@@ -121,6 +130,14 @@ public final class Grants {
       if (answer != null) {
         describe(job, pick, answer);
       }
+    }
+  }
+
+  /** Every replica finds the same, and so none need stop. */
+  private void recount(Lane lane) {
+    recounts.recount(lane.key.getQueue());
+    if (now.format() > OldAvoidances.LAST_FORMAT) {
+      onFailure.accept(new IllegalStateException("A lane had lost its jobs: " + lane.key));
     }
   }
 

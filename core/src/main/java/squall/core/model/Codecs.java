@@ -53,6 +53,19 @@ public final class Codecs {
     into.position(into.position() + size);
   }
 
+  /** Equal messages give equal bytes, in whatever order their maps were filled. */
+  public static byte[] canonical(MessageLite message) {
+    byte[] bytes = new byte[message.getSerializedSize()];
+    try {
+      CodedOutputStream out = CodedOutputStream.newInstance(bytes);
+      out.useDeterministicSerialization();
+      message.writeTo(out);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return bytes;
+  }
+
   /** A serialized message, with one more field whose value is serialized, and is not copied. */
   public static ByteString withField(MessageLite message, int field, ByteString value) {
     int headBytes = CodedOutputStream.computeBytesSize(field, value) - value.size();

@@ -18,9 +18,10 @@ import squall.core.proto.Save;
 public final class EarlierEntries {
   public static final int LAST_FORMAT = 8;
 
+  private static final int LAST_WITH_OLD_FINISHES = 10;
   private static final int PREFIX_BYTES = 1 + Integer.BYTES;
 
-  /** In formats 9 and 10, after the format and the lengths of two other sections. */
+  /** From format 9 on, after the format and the lengths of two other sections. */
   private static final int COMMANDS_LENGTH_AT = 3 * Integer.BYTES;
 
   private EarlierEntries() {}
@@ -38,6 +39,9 @@ public final class EarlierEntries {
   /** An entry of one shipment, as a release with an earlier format would have logged it. */
   public static ByteString backdate(ByteString entry, int format) {
     Shipment shipment = EntryLayout.decode(entry).shipments().getFirst();
+    if (format > LAST_WITH_OLD_FINISHES) {
+      return withCommands(entry, shipment, shipment.commands(), format);
+    }
     Commands.Builder commands = shipment.commands().toBuilder().clearFinishes();
     shipment.commands().getFinishesList().forEach(it -> commands.addOldFinishes(backdate(it)));
     if (format > LAST_FORMAT) {

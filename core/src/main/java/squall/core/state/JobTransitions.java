@@ -28,6 +28,7 @@ import squall.core.proto.Review;
 import squall.core.proto.Shape;
 import squall.core.proto.Totals;
 import squall.core.proto.Verdict;
+import squall.core.replay.OldAvoidances;
 import squall.core.state.batch.Batch;
 import squall.core.state.batch.Batches;
 import squall.core.state.batch.RowGroupIndex;
@@ -258,6 +259,14 @@ public final class JobTransitions {
         updateLength(batch, bucket);
       }
       queues.noteSetAside(batch, batch.hasSetAside());
+    }
+  }
+
+  /** For lanes that count none of its jobs. */
+  void countIntoLanes(Batch batch) {
+    for (Bucket bucket : batch.buckets) {
+      joinLane(batch, bucket.kind(), bucket.jobs().getCardinality(), Lane.entry(batch), Place.BACK);
+      updateLength(batch, bucket);
     }
   }
 
@@ -514,7 +523,8 @@ public final class JobTransitions {
         job.set(Column.AVOIDS_WORKER, false);
       }
       SetupLanes.Return to = setupLanes.after(job);
-      addToBucket(job.batch, to.kind(), RoaringBitmap.bitmapOf(job.index), to.place());
+      Bucket.Kind kind = OldAvoidances.kindOf(job, to.kind(), now.format);
+      addToBucket(job.batch, kind, RoaringBitmap.bitmapOf(job.index), to.place());
       if (to.place() == Place.HEAD
           && !job.sliced()
           && job.batch.isStartable(to.kind())
@@ -824,7 +834,7 @@ public final class JobTransitions {
     if (jobs.isEmpty()) {
       return;
     }
-    Bucket bucket = batch.bucket(kind);
+    Bucket bucket = OldAvoidances.bucket(batch, kind, now.format);
     if (now.format >= 10
         && batch.holdsSingles()
         && place == Place.BY_AGE

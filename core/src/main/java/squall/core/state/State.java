@@ -84,6 +84,7 @@ public final class State {
   public final CompletionLogPruner pruner;
   public final Checkpoints checkpoints;
   public final JobTransitions transitions;
+  public final LaneRecounts recounts;
   public final WholeQueues wholeQueues;
   public final Rows rows;
   final LengthIndex lengths;
@@ -185,6 +186,7 @@ public final class State {
             rowGroups,
             objects,
             meter);
+    recounts = new LaneRecounts(now, batches, queues, transitions, image.getPastOldAvoidances());
     Questions questions = new Questions(store, now, outbox);
     webhookEvents = new WebhookEvents(store, now, queues);
     dependants =
@@ -220,6 +222,7 @@ public final class State {
 
   public void beginEntry(long index, ByteString bytes, int format, Commands first) {
     now.beginEntry(index, bytes, format, first);
+    recounts.beginEntry();
   }
 
   /** The commands that follow are of this shipment of the entry. */
@@ -326,6 +329,7 @@ public final class State {
             .setBranch(now.branch)
             .putAllDeleteMarks(deleteMarks.encode())
             .setLastSetting(policies.lastSetting())
+            .setPastOldAvoidances(recounts.isPastOldAvoidances())
             .setTallied(tallies.areComplete())
             .setOutbox(outbox.encode());
     queues.save(image);

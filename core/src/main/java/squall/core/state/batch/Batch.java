@@ -288,27 +288,7 @@ public final class Batch {
       progress.setHeader(header());
     }
     for (Bucket bucket : buckets) {
-      StoredPool.Builder stored = StoredPool.newBuilder();
-      if (bucket.kind().placement() != null) {
-        stored.setPlacement(bucket.kind().placement());
-      }
-      if (!bucket.kind().avoids().getWorker().isEmpty()) {
-        stored.setAvoids(bucket.kind().avoids());
-      }
-      if (!bucket.kind().needs().equals(Changes.NONE)) {
-        stored.setNeeds(bucket.kind().needs());
-      }
-      progress.addBuckets(
-          stored
-              .setPriority(bucket.kind().priority())
-              .setHeld(bucket.kind().held())
-              .setSuspect(bucket.kind().suspect())
-              .setAwaiting(bucket.kind().awaiting())
-              .setStoredCheckpoint(bucket.kind().storedCheckpoint())
-              .setSetupKey(bucket.kind().setupKey())
-              .setSlots(bucket.kind().slots())
-              .setMemoryMib(bucket.kind().memoryMib())
-              .setJobs(Codecs.encode(bucket.jobs())));
+      progress.addBuckets(bucket.kind().encode().setJobs(Codecs.encode(bucket.jobs())));
     }
     cancelledByReason.forEach(
         (reason, jobs) ->
@@ -521,7 +501,7 @@ public final class Batch {
     if (!kind.setupKey().isEmpty()) {
       shape = shape.toBuilder().setSetupKey(kind.setupKey()).build();
     }
-    if (!kind.avoids().getWorker().isEmpty()) {
+    if (kind.avoidsMachine()) {
       shape = shape.toBuilder().setAvoids(kind.avoids()).build();
     }
     if (kind.storedCheckpoint()) {
@@ -646,14 +626,25 @@ public final class Batch {
     }
   }
 
+  /** Adds jobs to the bucket of that kind, which is made if need be. It changes no lane. */
+  public void join(Bucket.Kind kind, RoaringBitmap jobs) {
+    Bucket alike = bucket(kind);
+    if (alike == null) {
+      addBucket(new Bucket(kind, jobs));
+    } else {
+      alike.jobs().or(jobs);
+    }
+  }
+
   /** It must be one of its buckets. */
   public void removeBucket(Bucket bucket) {
     if (buckets.size() == 1) {
       clearBuckets();
     } else {
-      editableBuckets()
-          .remove(
-              /* index */ traits.rowSettings ? placeOf(bucket.kind()) : buckets.indexOf(bucket));
+      // An image of format 12 may hold two buckets of one kind. See OldAvoidances.
+      int place = traits.rowSettings ? placeOf(bucket.kind()) : -1;
+      boolean found = place >= 0 && buckets.get(place).equals(bucket);
+      editableBuckets().remove(/* index */ found ? place : buckets.indexOf(bucket));
     }
   }
 
@@ -897,20 +888,7 @@ public final class Batch {
   }
 
   private static Bucket decode(StoredPool stored) {
-    Bucket.Kind kind =
-        new Bucket.Kind(
-            stored.getPriority(),
-            stored.getHeld(),
-            stored.getSuspect(),
-            stored.getSlots(),
-            stored.getMemoryMib(),
-            stored.getAwaiting(),
-            stored.hasPlacement() ? stored.getPlacement() : null,
-            stored.getStoredCheckpoint(),
-            stored.getSetupKey(),
-            stored.getAvoids(),
-            stored.getNeeds());
-    return new Bucket(kind, Codecs.bitmap(stored.getJobs()));
+    return new Bucket(Bucket.Kind.decode(stored), Codecs.bitmap(stored.getJobs()));
   }
 
   private static RoaringBitmap indexes(ByteString stored) {

@@ -1,6 +1,7 @@
 package squall.core.state.queue;
 
 import com.google.protobuf.ByteString;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -8,8 +9,10 @@ import org.roaringbitmap.RoaringBitmap;
 import squall.api.JobChanges;
 import squall.api.JobSpecOrBuilder;
 import squall.core.model.Changes;
+import squall.core.model.Codecs;
 import squall.core.proto.Avoidance;
 import squall.core.proto.Placement;
+import squall.core.proto.StoredPool;
 
 /** The queued jobs of one batch that are alike in where they wait. */
 public final class Bucket {
@@ -36,7 +39,10 @@ public final class Bucket {
       String setupKey,
       Avoidance avoids,
       JobChanges needs) {
-    /** Those of one size are neighbours. */
+    /**
+     * Those of one size are neighbours. Buckets are stored in this order, so it may only be
+     * refined. Its last step tells apart all that {@link #encode} does.
+     */
     public static final Comparator<Kind> ORDER =
         Comparator.comparingInt(Kind::slots)
             .thenComparingInt(Kind::memoryMib)
@@ -50,7 +56,14 @@ public final class Bucket {
             .thenComparing(kind -> kind.avoids.getAfterTrouble())
             .thenComparing(kind -> kind.placement != null)
             .thenComparing(Kind::placementBytes, ByteString.unsignedLexicographicalComparator())
-            .thenComparing(Kind::labelsText);
+            .thenComparing(Kind::labelsText)
+            .thenComparing(
+                (one, other) ->
+                    one.equals(other)
+                        ? 0
+                        : Arrays.compare(
+                            Codecs.canonical(one.encode().build()),
+                            Codecs.canonical(other.encode().build())));
 
     public Kind(int priority, boolean held, boolean suspect, int slots, int memoryMib) {
       this(
@@ -70,6 +83,47 @@ public final class Bucket {
     /** Of a new job that has the settings of its row. */
     public static Kind ofRow(JobSpecOrBuilder job) {
       return new Kind(job.getPriority(), false, false, job.getSlots(), job.getMemoryMib());
+    }
+
+    public static Kind decode(StoredPool stored) {
+      return new Kind(
+          stored.getPriority(),
+          stored.getHeld(),
+          stored.getSuspect(),
+          stored.getSlots(),
+          stored.getMemoryMib(),
+          stored.getAwaiting(),
+          stored.hasPlacement() ? stored.getPlacement() : null,
+          stored.getStoredCheckpoint(),
+          stored.getSetupKey(),
+          stored.getAvoids(),
+          stored.getNeeds());
+    }
+
+    public StoredPool.Builder encode() {
+      StoredPool.Builder stored = StoredPool.newBuilder();
+      if (placement != null) {
+        stored.setPlacement(placement);
+      }
+      if (!avoids.equals(Avoidance.getDefaultInstance())) {
+        stored.setAvoids(avoids);
+      }
+      if (!needs.equals(Changes.NONE)) {
+        stored.setNeeds(needs);
+      }
+      return stored
+          .setPriority(priority)
+          .setHeld(held)
+          .setSuspect(suspect)
+          .setAwaiting(awaiting)
+          .setStoredCheckpoint(storedCheckpoint)
+          .setSetupKey(setupKey)
+          .setSlots(slots)
+          .setMemoryMib(memoryMib);
+    }
+
+    public boolean avoidsMachine() {
+      return !avoids.getWorker().isEmpty();
     }
 
     public Kind withPriority(int other) {

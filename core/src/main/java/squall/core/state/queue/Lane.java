@@ -11,6 +11,7 @@ import squall.core.proto.LaneKey;
 import squall.core.proto.Shape;
 import squall.core.proto.StoredLane;
 import squall.core.proto.StoredLineByAge;
+import squall.core.replay.OldAvoidances;
 import squall.core.state.ApplyContext;
 import squall.core.state.batch.Batch;
 
@@ -191,7 +192,11 @@ public final class Lane {
     head.reversed().forEach(entry -> add(entry, Place.HEAD));
   }
 
-  /** A lane with jobs waiting always has one. */
+  /** A lane with jobs waiting has one, unless it has counted wrongly. */
+  public boolean hasEntry() {
+    return firstLine().first() != null;
+  }
+
   public long firstBatch() {
     return first().getBatch();
   }
@@ -203,7 +208,7 @@ public final class Lane {
     int stores = batch.earlierStores.neededBy(shape.getStoredCheckpoint()).size();
     boolean hasLeft =
         (batch.keptApart && key.getSweep() == 0) || stores != shape.getEarlierStoresCount();
-    Bucket bucket = hasLeft ? null : batch.bucket(bucketKind(batch));
+    Bucket bucket = hasLeft ? null : OldAvoidances.bucket(batch, bucketKind(batch), now.format);
     return bucket != null && firstStandsForAny(bucket) ? bucket : null;
   }
 

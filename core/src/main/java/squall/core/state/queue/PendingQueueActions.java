@@ -93,23 +93,13 @@ public final class PendingQueueActions {
     List<Bucket> buckets = batch.buckets;
     batch.clearBuckets();
     if (!isCancel(act)) {
-      buckets.forEach(bucket -> rejoin(batch, bucket, act.getPriority()));
+      buckets.forEach(it -> batch.join(it.kind().withPriority(act.getPriority()), it.jobs()));
     } else if (!buckets.isEmpty()) {
       RoaringBitmap jobs = RoaringBitmap.or(buckets.stream().map(Bucket::jobs).iterator());
       batch.addCancelled(act.getReason(), jobs);
       batch.ended += jobs.getCardinality();
       batch.unlisted = jobs;
       batch.unlistedSince = decree.getIndex();
-    }
-  }
-
-  private static void rejoin(Batch batch, Bucket bucket, int priority) {
-    Bucket.Kind kind = bucket.kind().withPriority(priority);
-    Bucket alike = batch.bucket(kind);
-    if (alike == null) {
-      batch.addBucket(new Bucket(kind, bucket.jobs()));
-    } else {
-      alike.jobs().or(bucket.jobs());
     }
   }
 

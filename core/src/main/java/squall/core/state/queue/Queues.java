@@ -229,7 +229,11 @@ public final class Queues {
     return lanesByKey.containsKey(key);
   }
 
-  List<Lane> lanesOf(String queue) {
+  public Iterable<Lane> lanes() {
+    return lanes.values();
+  }
+
+  public List<Lane> lanesOf(String queue) {
     return List.copyOf(lanesByQueue.getOrDefault(queue, Set.of()));
   }
 

@@ -356,7 +356,8 @@ public final class Started {
     Bucket.Kind kind = new Bucket.Kind(priority(), held(), isSuspect(), slots, memoryMib);
     return (batch.mayHaveChanges() ? kind.updated(batch.changes(index)) : kind)
         .withPlacement(placement())
-        .withAvoids(avoidance())
+        .withAvoids(
+            avoidsWorker() && !worker().isEmpty() ? avoidance() : Avoidance.getDefaultInstance())
         .withStoredCheckpoint(checkpointByReference());
   }
 
@@ -366,7 +367,7 @@ public final class Started {
   }
 
   /** A retry has no strikes, and trouble is one. A review yields only to a user's order. */
-  private Avoidance avoidance() {
+  public Avoidance avoidance() {
     return avoidsWorker() && (review() == null || get(Column.AVOIDS_FIRMLY) != 0)
         ? Avoidance.newBuilder()
             .setWorker(worker())
