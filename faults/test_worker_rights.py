@@ -36,7 +36,7 @@ class RightsTest(WorkerTest):
         lowest_free = min(set(range(len(used) + 1)) - used)
 
         resource.prlimit(worker.pid, resource.RLIMIT_NOFILE, (lowest_free, limits[1]))
-        self.host.write("end", "")
+        (self.host.folder / "end").touch()
         until(lambda: not command.exists(), 60, "the worker collects the command")
         resource.prlimit(worker.pid, resource.RLIMIT_NOFILE, limits)
 

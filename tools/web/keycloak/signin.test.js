@@ -110,8 +110,8 @@ before(async () => {
   await keycloak.ready();
   await keycloak.admin("PUT", "", { oauth2DevicePollingInterval: 1, revokeRefreshToken: true });
   cluster.squall("sso", "set", `--issuer=${keycloak.issuer}`, "--client=squall");
-  cluster.squall("sso", "grant", "fw-devs", "--queue-prefix=fw-");
-  cluster.squall("sso", "grant", "release-leads", "--may=waive,delete");
+  cluster.squall("sso", "grant", "/fw-devs", "--queue-prefix=fw-");
+  cluster.squall("sso", "grant", "/release-leads", "--may=waive,delete");
   await Promise.all([dev1, dev2, lead].map((person) => person.login()));
 });
 
@@ -130,6 +130,20 @@ test("an engineer submits, is refused a teammate's sweep, and a lead waives it",
   assert.match(await dev1.squall(3, "submit", "--", "true"), /queues that start with 'fw-'/);
   await lead.squall(0, "waive", sweep, "--reason=known");
   await dev2.squall(0, "wait", sweep);
+});
+
+test("another group of the same name, or a role, gets no grant", async () => {
+  const named = { name: "release-leads" };
+  const [user] = await keycloak.admin("GET", "/users?username=dev2");
+  await keycloak.admin("POST", "/groups", { name: "partners" });
+  const partners = await keycloak.admin("GET", "/group-by-path/partners");
+  const namesake = await keycloak.admin("POST", `/groups/${partners.id}/children`, named);
+  await keycloak.admin("PUT", `/users/${user.id}/groups/${namesake.id}`);
+  await dev2.login();
+
+  assert.match(await dev2.squall(3, "submit", "--", "true"), /queues that start with 'fw-'/);
+  const [client] = await keycloak.admin("GET", "/clients?clientId=squall");
+  assert.deepEqual(client.optionalClientScopes, ["offline_access"]);
 });
 
 test("the dashboard signs in with PKCE, goes on where it was, and signs out", async () => {
@@ -203,7 +217,7 @@ test("a CI job exchanges its own identity token, signed with a key that is new",
 });
 
 test("waits of the command and of Python outlive their tokens, and share one login", async () => {
-  cluster.squall("sso", "grant", "fw-devs", "--queue-prefix=fw-", "--expires=4s");
+  cluster.squall("sso", "grant", "/fw-devs", "--queue-prefix=fw-", "--expires=4s");
   const flag = join(cluster.work, "flags/go");
   const sweep = await submit(dev1, `until [ -e ${flag} ]; do sleep 0.2; done`);
   const script = `import squall; print(squall.Client().wait("${sweep}").succeeded)`;
@@ -237,7 +251,7 @@ test("a logout ends the renewals too, and so does the provider for someone who h
 });
 
 test("an outage of the provider stops only new logins", async () => {
-  cluster.squall("sso", "grant", "fw-devs", "--queue-prefix=fw-");
+  cluster.squall("sso", "grant", "/fw-devs", "--queue-prefix=fw-");
   const sweep = await submit(lead, "true");
 
   await keycloak.stop();

@@ -163,8 +163,8 @@ final class SsoCommand extends ClientCommand {
       name = "grant",
       description = "Say what a group's members may do. It replaces that group's earlier grant.",
       footer = {
-        "  squall sso grant fw-devs --queue-prefix fw- --max-priority 0",
-        "  squall sso grant release-leads --may waive,delete"
+        "  squall sso grant /fw-devs --queue-prefix fw- --max-priority 0",
+        "  squall sso grant /release-leads --may waive,delete"
       })
   static final class GiveGrant extends Change {
     @Parameters(paramLabel = "GROUP", description = "Exactly as the provider's tokens name it.")
@@ -227,7 +227,7 @@ final class SsoCommand extends ClientCommand {
   @Command(
       name = "revoke",
       description = "Remove a group's grant, and end the tokens that have it. Their jobs go on.",
-      footer = "  squall sso revoke fw-devs")
+      footer = "  squall sso revoke /fw-devs")
   static final class Revoke extends Change {
     @Parameters(paramLabel = "GROUP", description = "As 'squall sso' shows it.")
     private String group = "";

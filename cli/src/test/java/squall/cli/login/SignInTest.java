@@ -191,6 +191,7 @@ class SignInTest {
             new PlainJWT(provider.person("dev", "devs").build()).serialize(),
             shared.serialize(),
             "a.b.c",
+            "bnVsbA.e30.e30",
             "");
 
     for (String idToken : refused) {
@@ -203,6 +204,20 @@ class SignInTest {
       assertThat(cluster.post(0, "", "/v1/login", body).statusCode()).as(body).isEqualTo(400);
     }
     assertThat(cluster.squall("token", "list").ok()).doesNotContain("dev:");
+  }
+
+  @Test
+  void aRevokedLoginDoesNotComeBackByAnEarlierIdentityToken() throws Exception {
+    String said = exchange("left", provider.person("left", "devs")).err();
+    String token = token("left");
+    String others = provider.sign(provider.person("stays", "devs"));
+
+    cluster.squall("token", "revoke", said.replaceAll("(?s).*as (left:\\w+),.*", "$1")).ok();
+
+    eventually(() -> !works(0, token) && !works(1, token) && !works(2, token));
+    assertThat(as("left", "fleet").err()).contains("before an admin revoked");
+    assertThat(post(0, others).statusCode()).isEqualTo(200);
+    eventually(() -> post(0, provider.sign(provider.person("left", "devs"))).statusCode() == 200);
   }
 
   @Test

@@ -43,6 +43,7 @@ import squall.server.call.Caller;
 import squall.server.call.Calls;
 import squall.server.call.Refusal.Kind;
 import squall.server.host.config.ClusterConfig;
+import squall.server.host.security.Logins;
 import squall.server.host.security.TokenTable;
 import squall.server.host.security.Tokens;
 import squall.server.jobs.input.Checks;
@@ -301,7 +302,7 @@ final class AdminService extends AdminGrpc.AdminImplBase {
                 .change(
                     editor,
                     Stamp.of("revoke token", request.getKey(), request),
-                    table -> table.without(request.getName()))
+                    table -> Logins.revoking(table, request.getName(), loop.wallMs()))
                 .thenApply(_ -> logged(by, "revoked token " + request.getName())));
   }
 

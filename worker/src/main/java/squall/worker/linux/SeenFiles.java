@@ -6,6 +6,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Opens a file as a process sees it: among its mounts, and with its user's rights. The kernel
@@ -21,23 +23,23 @@ public final class SeenFiles {
   /**
    * Opens a plain file in a folder. It waits for storage.
    *
-   * @param owned a path that belongs to the process's user
+   * @param account the process's, unless that is the worker's own
    * @param folder absolute. Links may lead to it, but its last part is none unless {@code
    *     mayBeLink}
    */
   public static FileChannel open(
-      ProcessFolder process, Path owned, Path folder, boolean mayBeLink, Path file)
+      ProcessFolder process, @Nullable Account account, Path folder, boolean mayBeLink, Path file)
       throws IOException {
     try (Descriptor inProc = process.open()) {
-      return Self.asOwnerOf(
-          owned.toString(),
+      Supplier<FileChannel> open =
           () -> {
             try (Descriptor root = Descriptor.locate(inProc.path().resolve("root/."))) {
               return new SeenFiles(root).open(folder, mayBeLink, file);
             } catch (IOException e) {
               throw new UncheckedIOException(e);
             }
-          });
+          };
+      return account == null ? open.get() : account.actFor(open);
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }

@@ -41,7 +41,8 @@ public final class Self {
 
   /**
    * Does something on this thread with the file rights of a path's owner. Root in a container has
-   * no right to lease another user's file or to look into their process, but may become them.
+   * no right to lease another user's file or to look into their process, but may become them. It
+   * keeps its own groups, so this must not decide what a job may read.
    */
   static <T> T asOwnerOf(String path, Supplier<T> action) {
     Map<String, Object> owner;
@@ -50,13 +51,18 @@ public final class Self {
     } catch (IOException _) {
       return action.get();
     }
-    int gid = Libc.SETFSGID.call((int) requireNonNull(owner.get("gid")));
-    int uid = Libc.SETFSUID.call((int) requireNonNull(owner.get("uid")));
+    return withFileIds(
+        (int) requireNonNull(owner.get("uid")), (int) requireNonNull(owner.get("gid")), action);
+  }
+
+  static <T> T withFileIds(int uid, int gid, Supplier<T> action) {
+    int ownGid = Libc.SETFSGID.call(gid);
+    int ownUid = Libc.SETFSUID.call(uid);
     try {
       return action.get();
     } finally {
-      Libc.SETFSUID.call(uid);
-      Libc.SETFSGID.call(gid);
+      Libc.SETFSUID.call(ownUid);
+      Libc.SETFSGID.call(ownGid);
     }
   }
 

@@ -14,6 +14,7 @@ import squall.api.Owners;
 import squall.api.Role;
 import squall.api.Roles;
 import squall.api.Token;
+import squall.server.proto.Revocation;
 
 /** The tokens that come of signing in, as edits of the table. */
 public final class Logins {
@@ -21,6 +22,9 @@ public final class Logins {
 
   /** Of the 1 MiB that all the cluster's settings may take. A login takes about 150 bytes. */
   private static final int MAX_BYTES = 384 << 10;
+
+  /** The latest are kept. Each takes about 25 bytes. */
+  private static final int MAX_REVOCATIONS = 1_000;
 
   private static final List<Role> STRONGEST_FIRST =
       List.of(Role.ROLE_ADMIN, Role.ROLE_USER, Role.ROLE_READ_ONLY);
@@ -61,7 +65,7 @@ public final class Logins {
       }
     }
     makeFit(tokens);
-    return new TokenTable(tokens, table.providers());
+    return table.holding(tokens, table.providers());
   }
 
   /** It leaves any token that is no login. */
@@ -69,7 +73,28 @@ public final class Logins {
     String hash = TokenTable.hash(secret);
     List<Token> tokens = new ArrayList<>(table.hashed());
     tokens.removeIf(it -> TokenTable.isLogin(it) && it.getSecret().equals(hash));
-    return new TokenTable(tokens, table.providers());
+    return table.holding(tokens, table.providers());
+  }
+
+  /** Without the token or the logins of that name. */
+  public static TokenTable revoking(TokenTable table, String name, long nowMs) {
+    String owner = Owners.of(name);
+    TokenTable rest = table.without(name);
+    if (table.hashed().stream()
+        .noneMatch(it -> TokenTable.isLogin(it) && owner(it).equals(owner))) {
+      return rest;
+    }
+    List<Revocation> kept = new ArrayList<>(table.revocations());
+    kept.removeIf(it -> it.getOwner().equals(owner));
+    kept.add(Revocation.newBuilder().setOwner(owner).setAtMs(nowMs).build());
+    return rest.remembering(kept.subList(Math.max(0, kept.size() - MAX_REVOCATIONS), kept.size()));
+  }
+
+  /** A provider cannot withdraw an identity token, so one from before a revocation is void. */
+  public static boolean wasRevokedSince(TokenTable table, Identity who, long issuedMs) {
+    String owner = Owners.of(who.name());
+    return table.revocations().stream()
+        .anyMatch(it -> it.getOwner().equals(owner) && it.getAtMs() >= issuedMs);
   }
 
   private static Token token(Wanted login, List<Grant> grants, long nowMs) {

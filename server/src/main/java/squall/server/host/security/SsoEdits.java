@@ -129,6 +129,6 @@ public final class SsoEdits {
     List<Token> tokens = new ArrayList<>(table.hashed());
     tokens.removeIf(
         it -> TokenTable.isLogin(it) && it.getProvider().equals(name) && endsLogin.test(it));
-    return new TokenTable(tokens, providers);
+    return table.holding(tokens, providers);
   }
 }

@@ -24,6 +24,7 @@ import squall.core.model.Codecs;
 import squall.replication.NodeConfig;
 import squall.server.call.Refusal;
 import squall.server.call.Refusal.Kind;
+import squall.server.proto.Revocation;
 import squall.server.proto.StoredTokens;
 
 /**
@@ -35,7 +36,7 @@ public final class TokenTable {
   /** The setting's key, which carries the version of its format. */
   public static final String SETTING = "tokens.1";
 
-  public static final TokenTable EMPTY = new TokenTable(List.of(), List.of());
+  public static final TokenTable EMPTY = new TokenTable(List.of(), List.of(), List.of());
 
   private static final int MAX_TOKENS = 1_000;
   private static final int MAX_SEALED_BYTES = 16 << 10;
@@ -47,10 +48,25 @@ public final class TokenTable {
 
   private final List<Provider> providers;
 
-  TokenTable(List<Token> hashed, List<Provider> providers) {
+  private final List<Revocation> revocations;
+
+  private TokenTable(List<Token> hashed, List<Provider> providers, List<Revocation> revocations) {
+    this.revocations = List.copyOf(revocations);
     this.providers = List.copyOf(providers);
     this.hashed = List.copyOf(hashed);
     this.byHash = hashed.stream().collect(toUnmodifiableMap(Token::getSecret, TokenTable::shown));
+  }
+
+  TokenTable holding(List<Token> hashed, List<Provider> providers) {
+    return new TokenTable(hashed, providers, revocations);
+  }
+
+  TokenTable remembering(List<Revocation> revocations) {
+    return new TokenTable(hashed, providers, revocations);
+  }
+
+  List<Revocation> revocations() {
+    return revocations;
   }
 
   public static String newSecret() {
@@ -70,13 +86,14 @@ public final class TokenTable {
       return EMPTY;
     }
     StoredTokens all = Codecs.parse(StoredTokens.parser(), stored);
-    return new TokenTable(all.getTokensList(), all.getProvidersList());
+    return new TokenTable(all.getTokensList(), all.getProvidersList(), all.getRevocationsList());
   }
 
   public ByteString stored() {
     return StoredTokens.newBuilder()
         .addAllTokens(hashed)
         .addAllProviders(providers)
+        .addAllRevocations(revocations)
         .build()
         .toByteString();
   }
@@ -170,8 +187,7 @@ public final class TokenTable {
             .setUnknownFields(UnknownFieldSet.getDefaultInstance())
             .setSecret(hash(token.getSecret()))
             .build();
-    return new TokenTable(
-        ImmutableList.<Token>builder().addAll(hashed).add(entry).build(), providers);
+    return holding(ImmutableList.<Token>builder().addAll(hashed).add(entry).build(), providers);
   }
 
   /** For a person's name, without any of their logins. */
@@ -186,7 +202,7 @@ public final class TokenTable {
       throw Kind.CONFLICT.because(
           "'" + name + "' is the last admin token that never expires. Create another first.");
     }
-    return new TokenTable(left, providers);
+    return holding(left, providers);
   }
 
   private static void check(Token token) {

@@ -79,20 +79,15 @@ final class IdTokens {
   static JWT parse(String text) {
     try {
       return JWTParser.parse(text.strip());
-    } catch (ParseException e) {
+    } catch (ParseException | RuntimeException _) {
+      // The parser throws the latter for a header that is JSON's null.
       throw refusal("it is not a JSON Web Token");
     }
   }
 
   /** The provider that a token says it is from. Nothing in it has been checked yet. */
   static Provider claimedProvider(JWT token, List<Provider> providers) {
-    JWTClaimsSet claims;
-    try {
-      claims =
-          Objects.requireNonNullElse(token.getJWTClaimsSet(), new JWTClaimsSet.Builder().build());
-    } catch (ParseException e) {
-      throw refusal("its claims cannot be read");
-    }
+    JWTClaimsSet claims = claimsOf(token);
     return providers.stream()
         .filter(it -> it.getIssuer().equals(claims.getIssuer()))
         .filter(it -> List.of(it.getClientId()).equals(claims.getAudience()))
@@ -102,6 +97,20 @@ final class IdTokens {
                 refusal(
                     "no provider is set with its issuer, %s, and its audience, %s"
                         .formatted(claims.getIssuer(), claims.getAudience())));
+  }
+
+  /** For a token that has been verified, and so has the time. */
+  static long issuedMs(JWT token) {
+    return claimsOf(token).getIssueTime().toInstant().toEpochMilli();
+  }
+
+  private static JWTClaimsSet claimsOf(JWT token) {
+    try {
+      return Objects.requireNonNullElse(
+          token.getJWTClaimsSet(), new JWTClaimsSet.Builder().build());
+    } catch (ParseException e) {
+      throw refusal("its claims cannot be read");
+    }
   }
 
   void fetchKeys() {

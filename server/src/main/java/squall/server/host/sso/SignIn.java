@@ -124,7 +124,16 @@ public final class SignIn {
 
   private CompletableFuture<LoginReply> exchange(JWT idToken, TokenTable table) {
     Provider provider = IdTokens.claimedProvider(idToken, table.providers());
-    return finish(provider, new Flows.SignedIn(idToken, "", ""));
+    return providers
+        .use(provider, it -> it.idTokens().verify(idToken, ""))
+        .thenCompose(
+            who -> {
+              if (Logins.wasRevokedSince(tokens.known(), who, IdTokens.issuedMs(idToken))) {
+                throw IdTokens.refusal(
+                    "it is from before an admin revoked the logins of " + who.name());
+              }
+              return issue(who, "");
+            });
   }
 
   private CompletableFuture<LoginReply> redeem(LoginRequest request, Provider provider) {

@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import squall.api.Input;
+import squall.api.Job;
 import squall.api.Limits;
 import squall.api.Role;
 import squall.api.Token;
@@ -54,6 +55,12 @@ public record Privacy(Finder finder) {
   public <T> Supplier<CompletableFuture<T>> guard(
       Token token, String id, Supplier<CompletableFuture<T>> read) {
     return limits(token) ? () -> check(token, id).thenCompose(_ -> read.get()) : read;
+  }
+
+  /** A job's folder holds its inputs too, which may be the outputs of another queue. */
+  public CompletableFuture<?> checkFolder(Token token, Job job) {
+    requireQueue(token, job.getId(), job.getSpec().getQueue());
+    return checkInputs(token, job.getSpec().getInputsList());
   }
 
   /** A job could print the outputs that it takes as inputs. */
@@ -113,11 +120,15 @@ public record Privacy(Finder finder) {
         .spec(Target.of(id, finder.partitionCount()))
         .thenApply(
             spec -> {
-              if (!mayRead(token, spec.getQueue())) {
-                throw refusal(token, id + " is in " + quote(spec.getQueue()));
-              }
+              requireQueue(token, id, spec.getQueue());
               return true;
             });
+  }
+
+  private static void requireQueue(Token token, String id, String queue) {
+    if (!mayRead(token, queue)) {
+      throw refusal(token, id + " is in " + quote(queue));
+    }
   }
 
   private CompletableFuture<Boolean> checkUpload(Token token, ObjectName name) {

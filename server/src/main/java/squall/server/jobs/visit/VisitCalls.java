@@ -1,6 +1,8 @@
 package squall.server.jobs.visit;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static squall.api.Question.KindCase.EXEC;
+import static squall.api.Question.KindCase.OPEN_FILE;
 import static squall.server.call.Refusal.Kind.CONFLICT;
 import static squall.server.call.Refusal.Kind.FORBIDDEN;
 import static squall.server.call.Refusal.Kind.INVALID;
@@ -12,7 +14,6 @@ import com.google.protobuf.Message;
 import java.util.Base64;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import squall.api.Action;
@@ -24,6 +25,7 @@ import squall.api.Limits;
 import squall.api.OpenFileRequest;
 import squall.api.Piece;
 import squall.api.Question;
+import squall.api.Question.KindCase;
 import squall.api.ReadVisitRequest;
 import squall.api.Selector;
 import squall.api.Tail;
@@ -85,15 +87,12 @@ public record VisitCalls(FrontParts parts, Finder finder, Machines machines) {
     Checks.atMost("Bytes in a command", request.getSerializedSize(), Limits.PIECE_BYTES);
     ByteString key = key("exec", request, request.getKey(), token);
     return () ->
-        running(
-                id,
-                job ->
-                    Rights.check(token, Deed.EXEC, job.getSpec().getQueue(), job.getSubmittedBy()))
+        running(id, EXEC, token)
             .thenCompose(
                 job -> {
-                  TailRequest visit = visitOf(job, key, token);
+                  TailRequest visit = visitOf(job, key, EXEC, token);
                   return ask(visit)
-                      .thenCompose(_ -> record(id, job, request, visit))
+                      .thenCompose(_ -> record(id, job, request, visit, token))
                       .thenCompose(_ -> begin(visit, question -> question.setExec(request)));
                 });
   }
@@ -107,34 +106,61 @@ public record VisitCalls(FrontParts parts, Finder finder, Machines machines) {
     Checks.atMost("Bytes in a path", request.getPathBytes().size(), PATH_BYTES);
     Checks.inRange("last_bytes", request.getLastBytes(), Long.MAX_VALUE);
     ByteString key = key("file", request, request.getKey(), token);
-    return new Privacy(finder)
-        .guard(
-            token,
-            request.getId(),
-            () ->
-                running(id, _ -> {})
-                    .thenCompose(
-                        job ->
-                            begin(
-                                visitOf(job, key, token),
-                                question -> question.setOpenFile(request))));
+    return () ->
+        running(id, OPEN_FILE, token)
+            .thenCompose(
+                job ->
+                    begin(
+                        visitOf(job, key, OPEN_FILE, token),
+                        question -> question.setOpenFile(request)));
   }
 
   public Supplier<CompletableFuture<Piece>> read(ReadVisitRequest request, Token token) {
-    TailRequest visit = parse(request.getVisit(), token);
+    TailRequest visit = parse(request.getVisit());
     return () ->
-        ask(with(visit, question -> question.setRead(request.toBuilder().clearVisit())))
+        goOn(visit, token, question -> question.setRead(request.toBuilder().clearVisit()))
             .thenApply(Answer::getPiece);
   }
 
   public Supplier<CompletableFuture<WriteVisitReply>> write(
       WriteVisitRequest request, Token token) {
-    TailRequest visit = parse(request.getVisit(), token);
+    TailRequest visit = parse(request.getVisit());
     Checks.atMost("Bytes of input in one call", request.getInput().size(), Limits.PIECE_BYTES);
     Checks.inRange("offset", request.getOffset(), Long.MAX_VALUE);
     return () ->
-        ask(with(visit, question -> question.setWrite(request.toBuilder().clearVisit())))
+        goOn(visit, token, question -> question.setWrite(request.toBuilder().clearVisit()))
             .thenApply(answer -> WriteVisitReply.newBuilder().setTaken(answer.getTaken()).build());
+  }
+
+  private CompletableFuture<Answer> goOn(
+      TailRequest visit, Token token, Function<Question.Builder, Question.Builder> what) {
+    KindCase kind = visit.getQuestion().getKindCase();
+    TailRequest own =
+        with(visit, question -> question.setBy(visitor(token, kind, visit.getJobId())));
+    return admit(finder.jobId(visit.getJobId()), kind, token)
+        .thenCompose(_ -> ask(with(own, what)));
+  }
+
+  /** Each call of a visit needs the right that its first did. A file may be one of the inputs. */
+  private CompletableFuture<Job> admit(JobId id, KindCase kind, Token token) {
+    return finder
+        .job(id, false)
+        .thenCompose(
+            job -> {
+              if (kind == EXEC) {
+                Rights.check(token, Deed.EXEC, job.getSpec().getQueue(), job.getSubmittedBy());
+                return completedFuture(job);
+              }
+              return new Privacy(finder).checkFolder(token, job).thenApply(_ -> job);
+            });
+  }
+
+  /**
+   * A worker lets only the same visitor go on. So an ID that names another job or kind, for which
+   * its token has the right, reaches no visit.
+   */
+  private static String visitor(Token token, KindCase kind, String job) {
+    return String.join(" ", token.getName(), kind.name(), job);
   }
 
   /** Empty if the caller gave none. Another request under the same key is another visit. */
@@ -144,12 +170,10 @@ public record VisitCalls(FrontParts parts, Finder finder, Machines machines) {
         : new Digest().add(kind).add(token.getName()).add(request).finish();
   }
 
-  private CompletableFuture<Job> running(JobId id, Consumer<Job> checkRights) {
-    return finder
-        .job(id, false)
+  private CompletableFuture<Job> running(JobId id, KindCase kind, Token token) {
+    return admit(id, kind, token)
         .thenApply(
             job -> {
-              checkRights.accept(job);
               if (job.getState() != JobState.JOB_STATE_RUNNING) {
                 throw notRunning(job.getId());
               }
@@ -171,9 +195,10 @@ public record VisitCalls(FrontParts parts, Finder finder, Machines machines) {
         .build();
   }
 
-  private TailRequest visitOf(Job job, ByteString key, Token token) {
+  private TailRequest visitOf(Job job, ByteString key, KindCase kind, Token token) {
+    String by = visitor(token, kind, job.getId());
     ByteString visit = IdempotencyKeys.orDraw(key, parts.loop());
-    return with(addressOf(job), question -> question.setBy(token.getName()).setVisit(visit));
+    return with(addressOf(job), question -> question.setBy(by).setVisit(visit));
   }
 
   private static TailRequest with(
@@ -182,14 +207,15 @@ public record VisitCalls(FrontParts parts, Finder finder, Machines machines) {
   }
 
   /** Marks the job as touched, in the entry that records who ran what. */
-  private CompletableFuture<?> record(JobId id, Job job, ExecRequest request, TailRequest visit) {
+  private CompletableFuture<?> record(
+      JobId id, Job job, ExecRequest request, TailRequest visit, Token token) {
     String command =
         String.join(" ", request.getCommandList().stream().map(VisitCalls::quoted).toList());
     Order.Builder order =
         Order.newBuilder()
             .setKey(visit.getQuestion().getVisit())
             .setDigest(new Digest().add(job.getEpoch()).finish())
-            .setBy(visit.getQuestion().getBy())
+            .setBy(token.getName())
             .setTouch(
                 Touch.newBuilder()
                     .setBatch(id.batch())
@@ -219,12 +245,11 @@ public record VisitCalls(FrontParts parts, Finder finder, Machines machines) {
 
   private CompletableFuture<Visit> begin(
       TailRequest visit, Function<Question.Builder, Question.Builder> what) {
-    return ask(with(visit, what))
+    TailRequest first = with(visit, what);
+    return ask(first)
         .thenApply(
             answer -> {
-              TailRequest.Builder id =
-                  with(visit, Question.Builder::clearBy).toBuilder()
-                      .setInstance(answer.getInstance());
+              TailRequest.Builder id = bare(first).toBuilder().setInstance(answer.getInstance());
               byte[] bytes = id.build().toByteArray();
               return Visit.newBuilder()
                   .setVisit(Base64.getUrlEncoder().withoutPadding().encodeToString(bytes))
@@ -232,8 +257,8 @@ public record VisitCalls(FrontParts parts, Finder finder, Machines machines) {
             });
   }
 
-  /** A caller may have made the ID up, so only its address is taken. */
-  private TailRequest parse(String visit, Token token) {
+  /** A caller may have made the ID up, so only its address and its kind are taken. */
+  private TailRequest parse(String visit) {
     Checks.atMost("Characters in `visit`", visit.length(), PATH_BYTES);
     TailRequest given;
     try {
@@ -244,13 +269,20 @@ public record VisitCalls(FrontParts parts, Finder finder, Machines machines) {
     if (!given.hasInstance() || JobId.parse(given.getJobId(), finder.partitionCount()) == null) {
       throw INVALID.because("`visit` must be one that Exec or OpenFile gave.");
     }
-    return given.toBuilder()
-        .setQuestion(
-            Question.newBuilder()
-                .setEpoch(given.getQuestion().getEpoch())
-                .setVisit(given.getQuestion().getVisit())
-                .setBy(token.getName()))
-        .build();
+    return bare(given);
+  }
+
+  /** A visit's address and its kind. */
+  private static TailRequest bare(TailRequest visit) {
+    Question given = visit.getQuestion();
+    Question.Builder question =
+        Question.newBuilder().setEpoch(given.getEpoch()).setVisit(given.getVisit());
+    if (given.hasExec()) {
+      question.setExec(ExecRequest.getDefaultInstance());
+    } else {
+      question.setOpenFile(OpenFileRequest.getDefaultInstance());
+    }
+    return visit.toBuilder().setQuestion(question).build();
   }
 
   private CompletableFuture<Answer> ask(TailRequest request) {

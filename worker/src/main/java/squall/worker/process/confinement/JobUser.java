@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import squall.worker.linux.Account;
 import squall.worker.linux.Self;
 import squall.worker.linux.SpawnRequest;
@@ -29,6 +30,9 @@ public sealed interface JobUser {
   Map<String, String> variables();
 
   boolean isRoot();
+
+  /** Null for the worker's own. */
+  @Nullable Account account();
 
   /** Looks up an account, for a worker that runs as root. */
   static JobUser named(String name) throws IOException, InterruptedException {
@@ -59,6 +63,11 @@ public sealed interface JobUser {
 
   /** The worker's own account. */
   record Same() implements JobUser {
+    @Override
+    public @Nullable Account account() {
+      return null;
+    }
+
     @Override
     public void give(Path path) {}
 

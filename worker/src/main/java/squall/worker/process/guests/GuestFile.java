@@ -69,7 +69,7 @@ final class GuestFile implements Guest {
                 FileChannel file =
                     SeenFiles.open(
                         job,
-                        site.folder.root(),
+                        site.context.settings().user().account(),
                         site.workingFolder(),
                         /* mayBeLink= */ !site.spec.getCwd().isEmpty(),
                         Path.of(request.getPath()));
