@@ -25,6 +25,13 @@ It holds nothing that the partitions do not. So an exception while it takes hint
 To undo only the failed change was rejected: nobody knows how far it got. Lines and queues that others still hold are left empty, as if their jobs had gone.
 A hint that throws every time would keep that board empty. That stops its server's grants, but not its replicas or its callers, who can cancel the job.
 
+## The test
+
+The random test that existed had no rows, `requeue`, `update` or `fail`, so it met neither bug. `MixedHistoriesTest` gives each seed a random subset of about sixty features, and mixes them on three replicas that save and restart at different times.
+Its first form failed 45 of 2,565 seeds on the old code. It also fails if no seed has sent some field of a job's settings, an order, an act, a grant or a finish, or some verb. So it cannot fall behind again.
+
+It leaves out reruns in histories where a partition goes back to a copy. There a rerun can arrive before its original has been repaired, and a dependant then stays blocked. That has not been shown on real servers.
+
 ## Still to do
 
 An entry that throws for another reason still halts each server that applies it. To stop only that replica is designed but not built: it must throw its unsaved state away, and never skip the entry by itself.

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,6 +24,7 @@ import squall.api.Outcome;
 import squall.api.Row;
 import squall.api.Verb;
 import squall.core.filter.Scopes;
+import squall.core.model.Codecs;
 import squall.core.model.EarlierEntries;
 import squall.core.model.EncodedLeases;
 import squall.core.model.EntryLayout;
@@ -138,6 +141,7 @@ public final class TestPartition {
         case 0 -> save(index - random.nextInt(4));
         case 1 -> restart(index - random.nextInt(4));
         case 2 -> becomeSnapshot();
+        case 3 -> prepareSave(index - random.nextInt(4));
         default -> {}
       }
     }
@@ -229,9 +233,33 @@ public final class TestPartition {
 
   public QueryReply query(Query.Builder query) {
     QueryReply reply = steady.partition.query(query.build()).build();
-    assertThat(restless.partition.query(query.build()).build()).isEqualTo(reply);
-    assertThat(follower.partition.query(query.build()).build()).isEqualTo(reply);
+    assertAlike(restless.partition.query(query.build()).build(), reply);
+    assertAlike(follower.partition.query(query.build()).build(), reply);
     return reply;
+  }
+
+  private static void assertAlike(Message one, Message other) {
+    if (!one.equals(other)) {
+      assertThat(standard(one)).isEqualTo(standard(other));
+    }
+  }
+
+  /** The same bitmap or histogram may be encoded in several ways. */
+  private static Object standard(Object value) {
+    if (value instanceof Message message) {
+      Message.Builder copy = message.newBuilderForType();
+      message.getAllFields().forEach((field, it) -> copy.setField(field, standard(it)));
+      return copy.build();
+    } else if (value instanceof List<?> list) {
+      return list.stream().map(TestPartition::standard).toList();
+    } else if (value instanceof ByteString bytes && bytes.size() > 8) {
+      if ((bytes.byteAt(0) == ':' || bytes.byteAt(0) == ';') && bytes.byteAt(1) == '0') {
+        return ByteString.copyFromUtf8(Arrays.toString(Codecs.bitmap(bytes).toArray()));
+      } else if (bytes.byteAt(0) == 0x1c && bytes.byteAt(1) == (byte) 0x84) {
+        return bytes.substring(0, 24).concat(bytes.substring(32));
+      }
+    }
+    return value;
   }
 
   /** Begins a read at the replica that never restarts. */
