@@ -122,6 +122,53 @@ class HealingTest {
     assertThat(zones).noneMatch(zone -> admitted(cluster, b, cluster.newBox(zone), zones.size()));
   }
 
+  @ParameterizedTest
+  @CsvSource({"eu/c, za/a", "eu/a, za/b", "us/c, za/b"})
+  void aRegionThatReturnsGetsItsPlaceBack(String first, String second) {
+    SimCluster cluster = inThreeRegions();
+    Box b = cluster.box("b");
+    cluster.box("e").losePower();
+    cluster.world.runFor(SILENCE_MS);
+    standIn(cluster, first, 5);
+    assertThat(b.view().problems())
+        .singleElement()
+        .asString()
+        .startsWith("Region " + Server.regionOf(first) + " has most");
+
+    assertThat(admitted(cluster, b, cluster.newBox("new/a"), 5)).as("of another region").isFalse();
+    standIn(cluster, second, 5);
+
+    assertThat(b.node().listed())
+        .map(Server::zone)
+        .containsExactly("eu/a", "eu/b", "us/a", "us/b", second);
+    assertThat(b.view().problems()).isEmpty();
+    assertThat(List.of("za/a", "za/c", first))
+        .noneMatch(zone -> admitted(cluster, b, cluster.newBox(zone), 5));
+  }
+
+  @Test
+  void aVacancyGoesToItsOwnRegionIfASpareWaitsThere() {
+    SimCluster cluster = inThreeRegions();
+    Box other = cluster.newBox("eu/c");
+    Box own = cluster.newBox("us/a");
+    cluster.box("d").losePower();
+
+    for (int second = 0; second < SILENCE_MS / 1_000 + 12; second++) {
+      cluster.world.runFor(1_000);
+      List.of(other, own).forEach(spare -> cluster.admit(cluster.box("a"), spare, 5));
+    }
+
+    assertThat(names(cluster.box("a"))).contains(own.name).doesNotContain(other.name);
+  }
+
+  private static SimCluster inThreeRegions() {
+    List<String> zones = List.of("eu/a", "eu/b", "us/a", "us/b", "za/a");
+    SimCluster cluster = new SimCluster(1, zones, 2, 5, Tuning.TINY);
+    cluster.boxes().forEach(Box::start);
+    cluster.settle();
+    return cluster;
+  }
+
   private static void standIn(SimCluster cluster, String zone, int size) {
     Box b = cluster.box("b");
     Box spare = cluster.newBox(zone);

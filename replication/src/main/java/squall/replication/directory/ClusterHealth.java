@@ -268,6 +268,7 @@ public final class ClusterHealth {
       }
     }
     problems.addAll(ClockAdvice.problems(roster));
+    problems.addAll(RegionAdvice.problems(roster));
     BitSet crowdedOut = crowdedOut();
     if (!crowdedOut.isEmpty()) {
       problems.add(
