@@ -20,6 +20,6 @@ public interface Scheduler extends Executor {
 
   RandomGenerator random();
 
-  /** A number for a new worker, which no other machine can guess. It is not 0. */
+  /** A number for its worker, which no other machine can guess. It is not 0. */
   int secret();
 }

@@ -12,6 +12,7 @@ public final class ThreadScheduler implements Scheduler {
   private final ScheduledExecutorService thread;
   private final Consumer<Throwable> onCrash;
   private final RandomGenerator random;
+  private final int secret = new SecureRandom().nextInt() | 1;
 
   /**
    * Wraps a single-threaded executor.
@@ -47,7 +48,7 @@ public final class ThreadScheduler implements Scheduler {
 
   @Override
   public int secret() {
-    return new SecureRandom().nextInt() | 1;
+    return secret;
   }
 
   private void run(Runnable task) {

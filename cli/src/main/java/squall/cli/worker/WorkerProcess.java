@@ -74,7 +74,8 @@ final class WorkerProcess implements Observer {
     }
     NetworkLink link = new NetworkLink(new Channels(cluster, 1), scheduler);
     ProcessRunner runner =
-        new ProcessRunner(running, link::files, link::call, scheduler, this::onCrash);
+        new ProcessRunner(
+            running, link::files, link::call, scheduler.secret(), scheduler, this::onCrash);
     try {
       if (tokenFile.isPresent()) {
         runner.requireHidden(tokenFile.get());

@@ -1,5 +1,7 @@
 package squall.core.query;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +47,7 @@ public final class ObjectReads {
   ObjectsReply.Builder answer(ObjectsQuery query) {
     ObjectsReply.Builder reply = ObjectsReply.newBuilder();
     switch (query.getKindCase()) {
-      case LEASES -> query.getLeases().getKeysList().forEach(it -> reply.addYes(mayUpload(it)));
+      case LEASES -> query.getLeases().getKeysList().forEach(it -> addLease(it, reply));
       case READABLE -> readable(holder(query.getReadable()), reply);
       case NEEDED -> query.getNeeded().getNamesList().forEach(it -> reply.addYes(isNeeded(it)));
       case OPEN -> query.getOpen().getNamesList().forEach(it -> reply.addYes(records.isOpen(it)));
@@ -112,6 +114,25 @@ public final class ObjectReads {
               Batch batch = state.batch(id);
               return batch != null && batch.spec().getQueue().startsWith(use.getQueuePrefix());
             });
+  }
+
+  private void addLease(LeaseKey lease, ObjectsReply.Builder reply) {
+    boolean current = mayUpload(lease);
+    int needed = current && lease.hasSecret() ? secretForUploads(lease) : 0;
+    if (needed != 0 && needed != lease.getSecret()) {
+      reply.addNotHolder(reply.getYesCount());
+    }
+    reply.addYes(current);
+  }
+
+  /** For a lease that may upload. It is 0 if anyone may do so. */
+  private int secretForUploads(LeaseKey lease) {
+    Started job = holder(lease);
+    if (job != null) {
+      return job.uploadsWithSecret() ? job.holder() : 0;
+    }
+    Ended cancelled = requireNonNull(state.record(lease.getBatch(), lease.getIndex()));
+    return cancelled.getUploadsWithSecret() ? cancelled.getHolder() : 0;
   }
 
   private boolean mayUpload(LeaseKey lease) {

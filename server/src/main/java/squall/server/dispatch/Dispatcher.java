@@ -382,6 +382,7 @@ public final class Dispatcher {
             .setMinLength(LanePicker.longest(line, lane))
             .setWorker(pull.machine.getWorker())
             .setHolder(pull.secret)
+            .setUploadsWithSecret(pull.uploadsWithSecret)
             .setSlotPrice(Prices.ofSlot(pull.machine))
             .setProbes(pull.takeProbes(lane, jobs))
             .build();

@@ -66,6 +66,8 @@ public final class Pull {
   /** As in a WorkerMessage. It is no part of the hello, which any reader may see. */
   public final int secret;
 
+  final boolean uploadsWithSecret;
+
   final Taker taker;
 
   /** A single call, which knows only its free room and gets jobs strictly by age. */
@@ -109,6 +111,7 @@ public final class Pull {
 
   private Pull(Hello machine, int secret, Taker taker, boolean oneOff) {
     this.secret = secret;
+    uploadsWithSecret = machine.getAbilitiesList().contains(Ability.ABILITY_UPLOADS_WITH_SECRET);
     this.machine = machine;
     labels = Map.copyOf(machine.getLabelsMap());
     traits = PlacementKeys.of(machine);

@@ -9,7 +9,9 @@ import squall.core.model.JobId;
 import squall.core.proto.LeaseKey;
 import squall.core.proto.LeaseKeys;
 import squall.core.proto.ObjectsQuery;
+import squall.core.proto.ObjectsReply;
 import squall.core.proto.Query;
+import squall.core.proto.Ruling;
 import squall.server.call.Calls;
 import squall.server.route.Partitions;
 
@@ -23,7 +25,7 @@ public final class LeaseChecks {
   /** By partition: those in the query that has yet to leave. */
   private final Map<Integer, List<Check>> gathering = new HashMap<>();
 
-  private record Check(LeaseKey lease, CompletableFuture<Boolean> current) {}
+  private record Check(LeaseKey lease, CompletableFuture<Ruling> ruling) {}
 
   public LeaseChecks(Partitions partitions) {
     this.partitions = partitions;
@@ -38,7 +40,16 @@ public final class LeaseChecks {
   }
 
   public CompletableFuture<Boolean> isCurrent(JobId job, int epoch) {
-    Check check = new Check(key(job, epoch), new CompletableFuture<>());
+    return check(job, key(job, epoch)).thenApply(ruling -> ruling != Ruling.RULING_STALE);
+  }
+
+  /** Whether one who shows this secret may upload under a lease: accepted, stale or not holder. */
+  CompletableFuture<Ruling> judgeUpload(JobId job, int epoch, int secret) {
+    return check(job, key(job, epoch).toBuilder().setSecret(secret).build());
+  }
+
+  private CompletableFuture<Ruling> check(JobId job, LeaseKey lease) {
+    Check check = new Check(lease, new CompletableFuture<>());
     int partition = job.partition(partitions.count());
     List<Check> checks = gathering.computeIfAbsent(partition, _ -> new ArrayList<>());
     checks.add(check);
@@ -46,16 +57,23 @@ public final class LeaseChecks {
       Calls.whenDone(
           partitions.query(partition, () -> close(partition, checks)),
           reply -> {
+            ObjectsReply found = reply.getObjects();
+            found
+                .getNotHolderList()
+                .forEach(i -> checks.get(i).ruling.complete(Ruling.RULING_NOT_HOLDER));
             for (int i = 0; i < checks.size(); i++) {
-              checks.get(i).current.complete(reply.getObjects().getYes(i));
+              checks
+                  .get(i)
+                  .ruling
+                  .complete(found.getYes(i) ? Ruling.RULING_ACCEPTED : Ruling.RULING_STALE);
             }
           },
           failure -> {
             gathering.remove(partition, checks);
-            checks.forEach(each -> each.current.completeExceptionally(failure));
+            checks.forEach(each -> each.ruling.completeExceptionally(failure));
           });
     }
-    return check.current;
+    return check.ruling;
   }
 
   private Query close(int partition, List<Check> checks) {

@@ -26,6 +26,7 @@ import squall.api.Uploader;
 import squall.core.model.JobId;
 import squall.core.model.ObjectName;
 import squall.core.proto.ObjectsOrder;
+import squall.core.proto.Ruling;
 import squall.platform.Bucket;
 import squall.server.FrontParts;
 import squall.server.call.Refusal;
@@ -188,10 +189,16 @@ final class Uploads {
   private CompletableFuture<Uploader> admit(Uploader uploader, Token token) {
     if (!uploader.getJobId().isEmpty()) {
       return leases
-          .isCurrent(job(uploader), uploader.getEpoch())
+          .judgeUpload(job(uploader), uploader.getEpoch(), uploader.getSecret())
           .thenApply(
-              current -> {
-                if (!current) {
+              ruling -> {
+                if (ruling == Ruling.RULING_NOT_HOLDER) {
+                  throw FORBIDDEN.because(
+                      "Another worker holds job "
+                          + uploader.getJobId()
+                          + ", and only it can store its files.");
+                }
+                if (ruling != Ruling.RULING_ACCEPTED) {
                   throw Downloads.stale(uploader.getJobId(), uploader.getEpoch());
                 }
                 return uploader;

@@ -7,6 +7,7 @@ import io.grpc.stub.StreamObserver;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import squall.api.Ability;
 import squall.api.CheckpointRequest;
 import squall.api.CompleteRequest;
 import squall.api.Inquiry;
@@ -16,10 +17,13 @@ import squall.api.Outcome;
 import squall.api.ReleaseRequest;
 import squall.api.Report;
 import squall.api.ServerMessage;
+import squall.api.SetStoreRequest;
+import squall.api.UploadRequest;
 import squall.api.Verb;
 import squall.api.WorkerMessage;
 import squall.server.ToyMachine;
 import squall.server.jobs.Desk;
+import squall.server.objects.ObjectsService;
 
 /** Only the worker that took a lease with a secret can report on it. */
 final class HoldersTest {
@@ -77,6 +81,35 @@ final class HoldersTest {
     send(hello(secret).addReports(Report.newBuilder().setRelease(lastWords)));
 
     assertThat(desk.get(id).getAttempts(0).getDetail()).isEqualTo(kept);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 7, true", "true, 8, false", "true, 0, false", "false, 0, true"})
+  void soDoesAnUploadIfItsWorkerHasSaidThatItShowsIt(boolean said, int secret, boolean admitted) {
+    ObjectsService objects = desk.cluster.front(0).objects();
+    desk.cluster.call(objects::setStore, SetStoreRequest.newBuilder().setUrl("s3://b/s").build());
+    desk.act(Verb.VERB_CANCEL, Desk.id(id));
+    String build = desk.submit(Desk.job("build").addOutputs("fw.bin"));
+    WorkerMessage.Builder hello = hello(7).setOffer(Offer.newBuilder().setSlots(1));
+    hello.getHelloBuilder().addAbilities(Ability.ABILITY_FILES);
+    if (said) {
+      hello.getHelloBuilder().addAbilities(Ability.ABILITY_UPLOADS_WITH_SECRET);
+    }
+    send(hello);
+    UploadRequest.Builder upload = UploadRequest.newBuilder();
+    upload.getUploaderBuilder().setJobId(build).setEpoch(1).setSecret(secret);
+    upload.addObjectsBuilder().setLabel("f1").setBytes(5);
+
+    for (int call = 0; call < 2; call++) {
+      if (admitted) {
+        assertThat(desk.cluster.call(objects::upload, upload.build()).getDestinationsList())
+            .hasSize(1);
+      } else {
+        assertRefused(403, () -> desk.cluster.call(objects::upload, upload.build()));
+      }
+      // A cancelled attempt may still store its files.
+      desk.act(Verb.VERB_CANCEL, Desk.id(build));
+    }
   }
 
   private CompleteRequest.Builder result(int exitCode) {

@@ -64,6 +64,7 @@ public final class Transfers {
   }
 
   private final EventLoop loop;
+  private final int secret;
   private final Calls uploadCalls;
   private final Calls downloadCalls;
   private final ExecutorService threads =
@@ -72,7 +73,9 @@ public final class Transfers {
   private volatile double uploadBytesPerMs = ASSUMED_BYTES_PER_MS;
   private volatile long uploadMovedAtMs = Long.MIN_VALUE / 2;
 
-  public Transfers(EventLoop loop, Calls servers) {
+  /** {@code secret} is that of the worker's streams. */
+  public Transfers(EventLoop loop, Calls servers, int secret) {
+    this.secret = secret;
     this.loop = loop;
     uploadCalls = repeating(servers, Sets.union(FINAL, Set.of(Status.Code.FAILED_PRECONDITION)));
     // A job that has not started is stopped as soon as its worker hears that its lease is over.
@@ -102,7 +105,11 @@ public final class Transfers {
   public Uploads uploads(Lease lease) {
     return new Uploads(
         uploadCalls,
-        Uploader.newBuilder().setJobId(lease.getJobId()).setEpoch(lease.getEpoch()).build());
+        Uploader.newBuilder()
+            .setJobId(lease.getJobId())
+            .setEpoch(lease.getEpoch())
+            .setSecret(secret)
+            .build());
   }
 
   public Downloads downloads(Lease lease) {

@@ -45,6 +45,7 @@ public final class ProcessRunner implements Runner {
   /**
    * Prepares the machine, which includes killing what a dead worker left in the same work folder.
    *
+   * @param secret that of the worker's streams
    * @param scheduler the worker's, on which events are reported
    * @param onCrash told if the runner's thread dies
    */
@@ -52,6 +53,7 @@ public final class ProcessRunner implements Runner {
       RunnerSettings settings,
       ShippedFileCache.Source files,
       Calls servers,
+      int secret,
       Executor scheduler,
       Consumer<Throwable> onCrash)
       throws IOException, InterruptedException {
@@ -72,7 +74,7 @@ public final class ProcessRunner implements Runner {
     }
     CacheSpace space = new CacheSpace(settings.cacheBytes());
     InputCache inputs = new InputCache(workspace, space, confinement.overlay());
-    Transfers transfers = new Transfers(loop, servers);
+    Transfers transfers = new Transfers(loop, servers, secret);
     context =
         new RunnerContext(
             settings,
@@ -116,6 +118,7 @@ public final class ProcessRunner implements Runner {
             List.of(
                 Ability.ABILITY_FILES,
                 Ability.ABILITY_SIGNED_MD5,
+                Ability.ABILITY_UPLOADS_WITH_SECRET,
                 Ability.ABILITY_REPORTS,
                 Ability.ABILITY_OWED_CASES,
                 Ability.ABILITY_WATCH));

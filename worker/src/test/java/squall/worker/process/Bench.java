@@ -85,7 +85,7 @@ public abstract class Bench {
             Duration.ofSeconds(2),
             1 << 20);
     return new ProcessRunner(
-        settings, this::fetch, store, Runnable::run, crash::completeExceptionally);
+        settings, this::fetch, store, 1, Runnable::run, crash::completeExceptionally);
   }
 
   /** The first try fails, as it does while a server is away. */

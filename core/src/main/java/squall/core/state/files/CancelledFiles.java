@@ -32,7 +32,9 @@ public final class CancelledFiles {
   /** For the record of a running job that is being cancelled. */
   public static void expect(Started job, ApplyContext now, Ended.Builder record) {
     if (now.format >= 11 && StoreNeeds.forResult(job.batch.spec())) {
-      record.setStoresUntilMs(now.clockMs + UPLOAD_MS);
+      record
+          .setStoresUntilMs(now.clockMs + UPLOAD_MS)
+          .setUploadsWithSecret(job.uploadsWithSecret());
     }
   }
 

@@ -66,6 +66,7 @@ public final class Started {
     setPhase(Phase.PHASE_RUNNING);
     setWorker(grant.getWorker());
     set(Column.HOLDER, grant.getHolder());
+    set(Column.UPLOADS_WITH_SECRET, grant.getUploadsWithSecret());
     set(Column.SLOT_PRICE, now.format >= 11 ? grant.getSlotPrice() : 0);
     set(Column.STARTED_WALL_MS, now.wallMs);
     set(Column.STARTED_CLOCK_MS, now.clockMs);
@@ -88,6 +89,11 @@ public final class Started {
 
   public String worker() {
     return page.worker(row);
+  }
+
+  /** Its holder has said that it will show its secret for those too. */
+  public boolean uploadsWithSecret() {
+    return get(Column.UPLOADS_WITH_SECRET) != 0;
   }
 
   /** A lease that was taken with no secret is anyone's who knows its epoch. */
