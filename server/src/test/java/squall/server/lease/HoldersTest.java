@@ -87,7 +87,8 @@ final class HoldersTest {
   @CsvSource({"true, 7, true", "true, 8, false", "true, 0, false", "false, 0, true"})
   void soDoesAnUploadIfItsWorkerHasSaidThatItShowsIt(boolean said, int secret, boolean admitted) {
     ObjectsService objects = desk.cluster.front(0).objects();
-    desk.cluster.call(objects::setStore, SetStoreRequest.newBuilder().setUrl("s3://b/s").build());
+    desk.cluster.call(
+        objects::setStore, SetStoreRequest.newBuilder().setUrl("s3://bucket/s").build());
     desk.act(Verb.VERB_CANCEL, Desk.id(id));
     String build = desk.submit(Desk.job("build").addOutputs("fw.bin"));
     WorkerMessage.Builder hello = hello(7).setOffer(Offer.newBuilder().setSlots(1));
