@@ -20,6 +20,7 @@ import squall.core.proto.Act;
 import squall.core.proto.FollowQuery;
 import squall.core.proto.Hints;
 import squall.core.proto.LaneHint;
+import squall.core.proto.LaneRoom;
 import squall.core.proto.LendPermits;
 import squall.core.proto.Order;
 import squall.core.proto.PartsQuery;
@@ -190,7 +191,7 @@ final class Checks {
     mix.queues.forEach(queue -> mix.policy(queue, 0, SetPolicy.newBuilder().setHeld(false)));
     mix.deliverAll(0);
     for (int at = 0; at < mix.partitions; at++) {
-      mix.order(at, Order.newBuilder().setLaneRoomValue(0));
+      mix.order(at, Order.newBuilder().setLaneRoom(LaneRoom.LANE_ROOM_FOR_ALL));
       for (String queue : mix.queues) {
         acts.onQueue(at, queue, Act.newBuilder().setVerb(Verb.VERB_RELEASE), dice.has(AT_ONCE));
         acts.onQueue(at, queue, Act.newBuilder().setVerb(Verb.VERB_WAIVE_LOSS), false);

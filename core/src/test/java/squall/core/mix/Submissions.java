@@ -193,7 +193,7 @@ final class Submissions {
     if (dice.may(ONCE, 3)) {
       spec.setAtMostOnce(true);
     } else {
-      if (dice.may(RETRIES, 2) || dice.may(RETRIES, 2)) {
+      if (dice.has(RETRIES) && !dice.oneIn(4)) {
         spec.setRetries(1 + dice.below(3));
       }
       if (dice.has(MARATHON)) {

@@ -223,7 +223,7 @@ final class Workers {
 
   private void owe(Finish.Builder finish) {
     for (int i = 1 + dice.below(2); i > 0; i--) {
-      long key = 1 + dice.below(3);
+      long key = 1L + dice.below(3);
       finish
           .getOwedBuilder()
           .addCasesBuilder()
