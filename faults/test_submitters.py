@@ -55,17 +55,41 @@ class SubmittersTest(WorkerTest):
         self.worker("--work-dir", home, under=NOBODY, env={"HOME": str(home)})
         self.check_make("--", "make", "-C", "{build}")
 
-    def test_so_it_does_on_a_containers_disk(self) -> None:
-        self.worker("--work-dir", self.overlay_on(self.host.new_folder("image")))
-        self.check_make("--", "make", "-C", "{build}")
+    def test_so_it_does_on_a_disk_that_keeps_whole_seconds(self) -> None:
+        image, disk = self.host.write("disk.img", ""), self.host.new_folder("disk")
+        self.host.run("mkfs.ext4", "-q", "-I", 128, image, "2G")
+        self.host.run("mount", "-o", "loop", image, disk)
+        self.worker("--work-dir", disk)
+        self.check_make("--cwd={build}", *self.newer_files(4), "make")
 
-    def test_so_it_does_on_a_disk_that_allows_no_further_overlay(self) -> None:
-        disk = self.overlay_on(self.overlay_on(self.host.new_folder("image")))
-        worker = self.worker("--work-dir", disk)
-        self.check_make("--", "make", "-C", "{build}")
-        self.assertIn("its own copy of its inputs", worker.log)
+    def test_and_with_cwd_though_other_files_are_newer(self) -> None:
+        self.worker()
+        self.check_make("--cwd={build}", *self.newer_files(300), "make")
 
-    @KnownIssue("inputs-are-another-file-system", "the failing test is found")
+    @KnownIssue("no-times-suit-both-make-and-tar", "make tests the sources that it was given")
+    def test_and_without_cwd_though_other_files_are_newer(self) -> None:
+        self.worker()
+        self.check_make(*self.newer_files(300), "--", "make", "-C", "{build}")
+
+    def test_a_stale_build_stays_stale_through_tar(self) -> None:
+        self.check_stale("prog", "tar -cC src prog source Makefile | tar -x")
+
+    @KnownIssue("no-times-suit-both-make-and-tar", "make finds it stale", sometimes=True)
+    def test_also_in_a_job_with_a_setup(self) -> None:
+        self.check_stale("prog", "tar -cC src prog source Makefile | tar -x", "--setup=true")
+
+    def test_a_stale_folder_stays_stale(self) -> None:
+        self.check_stale("gen/prog", "cp -a src/* .")
+
+    def test_an_input_belongs_to_the_jobs_user_who_cannot_change_it(self) -> None:
+        self.one.squall("store", "set", self.open_folder("store").as_uri())
+        self.worker("--job-user", "nobody")
+        tree = self.host.new_folder("tree")
+        (tree / "file").write_text("")
+        look = "stat -c %U v v/file; chmod u+w v/file 2> /dev/null || echo fixed"
+        seen = self.output(self.script(look, f"--input=v={tree}"))
+        self.assertEqual(seen, "nobody\nnobody\nfixed\n")
+
     def test_a_search_of_one_file_system_finds_an_inputs_tests(self) -> None:
         self.one.squall("store", "set", self.open_folder("store").as_uri())
         self.worker()
@@ -79,11 +103,27 @@ class SubmittersTest(WorkerTest):
         self.assertEqual(tested(""), "failed")
         self.assertEqual(tested("-xdev"), "failed", "the failing test is found")
 
-    def overlay_on(self, lower: Path) -> Path:
-        upper, work, disk = (self.host.new_folder(name) for name in ("upper", "work", "disk"))
-        options = f"lowerdir={lower},upperdir={upper},workdir={work}"
-        self.host.run("mount", "-t", "overlay", "-o", options, "none", disk)
-        return disk
+    def newer_files(self, count: int) -> list[str]:
+        notes = self.host.new_folder("notes")
+        for number in range(count):
+            (notes / str(number)).touch()
+            os.utime(notes / str(number), (1_700_000_001 + number,) * 2)
+        return [f"--input=notes={notes}"]
+
+    def check_stale(self, built: str, copy: str, *options: str) -> None:
+        """The first part of `built` is the target, which is older than its source."""
+        self.one.squall("store", "set", self.open_folder("store").as_uri())
+        self.worker()
+        src = self.host.new_folder("tree") / "src"
+        target = Path(built).parts[0]
+        (src / built).parent.mkdir(parents=True)
+        (src / built).touch()
+        (src / "source").touch()
+        (src / "Makefile").write_text(f"{target}: source\n\t@echo stale\n")
+        os.utime(src / target, (1_700_000_000,) * 2)
+        for given in (f"--input=src={src}", f"--file={src}"):
+            job = self.script(f"{copy} && make -s", given, *options)
+            self.assertEqual(self.output(job), "stale\n", "make finds it stale")
 
     def open_folder(self, name: str) -> Path:
         folder = self.host.new_folder(name)

@@ -1,10 +1,13 @@
-# A search of one file system leaves out a job's inputs
+# A search of one file system left out a job's inputs
 
-**Open.** It came with [dating every job's files](../input-times.md), and 0.5.0 does not have it.
+K2. It came with the first way of [dating every job's files](../input-times.md), whose author found it. No release had it.
 
-**How it shows.** `find -xdev`, `cp -x` and `tar --one-file-system` do not enter an input. A suite that finds its tests that way runs none, and passes unless it has a report.
+**How it showed.** `find -xdev`, `cp -x` and `tar --one-file-system` did not enter an input. A suite that found its tests that way ran none, and passed unless it had a report.
 
-**The cause.** Each input is an overlay, with a device number of its own. A job that gets copies of its inputs is not affected.
+**Cause.** Each input was an overlay, with a device number of its own.
 
-**Why it stays.** Without the overlay, `make` can pass on an old build, which we judge the commoner fault. Copies would mend both, at the price of an input's size for every slot.
-One overlay for the job's whole folder might mend both for less. We have not tried it.
+**Fix.** The overlay is gone. Each running job has a copy in the cache, and a bind mount of it.
+
+**Cost.** An input's size on the disk and in the page cache, for every slot.
+
+**Tests.** `InputsTest.aSearchOfOneFileSystemFindsAnInputsFiles`, and `test_a_search_of_one_file_system_finds_an_inputs_tests`.

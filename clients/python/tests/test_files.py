@@ -138,6 +138,9 @@ class FilesTest(unittest.TestCase):
         self.write("in/run.sh", b"true").chmod(0o755)
         for number in range(200):
             self.write(f"in/many/{number}", os.urandom(number))
+        oldest_first = ("many", "", "large", "é", "run.sh")
+        for second, path in enumerate(oldest_first, start=1):
+            os.utime(self.dir / "in" / path, (second, second))
         spec = JobSpec(
             shell(
                 "cp -R --preserve=timestamps in out && "
@@ -159,6 +162,8 @@ class FilesTest(unittest.TestCase):
         for one, other in permutations(sent, 2):
             if sent[one][2] < sent[other][2]:
                 self.assertLess(given[one], given[other], (one, other))
+        seconds = [int((self.dir / "got/out" / path).stat().st_mtime) for path in oldest_first]
+        self.assertEqual(seconds, sorted(set(seconds)))
 
         job = self.client.job(job_id)
         assert job.result

@@ -84,7 +84,7 @@ class StoreTest(unittest.TestCase):
             upload = Upload(Store(bucket.call, 60, None))
             self.addCleanup(upload.close)
 
-            for stored in upload.files(files)["files"]:
+            for stored in upload.files(files, {})["files"]:
                 data = bucket.objects.get(stored["object"], b"")
                 self.assertEqual(hashlib.sha256(data).hexdigest(), stored["sha256"], seed)
 
@@ -126,7 +126,7 @@ class StoreTest(unittest.TestCase):
         self.addCleanup(upload.close)
 
         with self.assertRaises(errors.UnavailableError):
-            upload.files([LocalFile("a", path, 1, written_ns=path.stat().st_mtime_ns)])
+            upload.files([LocalFile("a", path, 1, written_ns=path.stat().st_mtime_ns)], {})
         self.assertEqual(moved, [1])
 
     def test_what_is_written_to_a_shared_folder_has_its_access_and_needs_its_marker(self) -> None:

@@ -73,6 +73,9 @@ def into(store: Store, folder: Path, files: Iterable[StoredFile]) -> list[str]:
     damaged = [file for file in incoming if file.damage]
     for file in damaged:
         file.draft.unlink(missing_ok=True)
+    for path, ns in _file_sets.folder_times(file.stored for file in incoming).items():
+        with contextlib.suppress(PermissionError):
+            os.utime(folder / path, ns=(ns, ns))
     return [_describe(file.stored, file.damage) for file in damaged]
 
 

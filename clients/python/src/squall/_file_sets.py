@@ -1,10 +1,12 @@
 """Lists of stored files, in the protocol's JSON and as the store holds long ones."""
 
 import hashlib
-from collections.abc import Iterable, Iterator
-from dataclasses import asdict, astuple, dataclass
+from collections.abc import Iterable, Iterator, Mapping
+from dataclasses import asdict, astuple, dataclass, replace
 
 from ._json import Json
+
+_FOLDER_TIMES = 240
 
 
 @dataclass(frozen=True, slots=True)
@@ -19,6 +21,8 @@ class StoredFile:
     object: str = ""
     offset: int = 0
     written_ns: int = 0
+    # The times of the folders in which it is the first by path, innermost first.
+    folders_written_ns: tuple[int, ...] = ()
 
     @staticmethod
     def from_json(file: Json) -> "StoredFile":
@@ -30,10 +34,13 @@ class StoredFile:
             file.get("object", ""),
             int(file.get("offset", 0)),
             int(file.get("writtenNs", 0)),
+            tuple(map(int, file.get("foldersWrittenNs", ()))),
         )
 
     def to_json(self) -> Json:
         fields = asdict(self)
+        if folders := fields.pop("folders_written_ns"):
+            fields["foldersWrittenNs"] = list(map(str, folders))
         return {"writtenNs": str(fields.pop("written_ns"))} | fields
 
 
@@ -44,6 +51,33 @@ def whole(path: str, ref: Json) -> StoredFile:
 
 def in_order(files: Iterable[StoredFile]) -> list[StoredFile]:
     return sorted(files, key=lambda file: file.path.encode("utf-16-be"))
+
+
+def with_folder_times(files: Iterable[StoredFile], times: Mapping[str, int]) -> list[StoredFile]:
+    """Notes each folder's time with the first of the files in it. The top's path is empty."""
+    seen: set[str] = set()
+    noted = []
+    for file in files:
+        first_in = [folder for folder in _above(file.path) if folder not in seen]
+        seen.update(first_in)
+        ns = [times.get(folder, 0) for folder in first_in]
+        noted.append(replace(file, folders_written_ns=tuple(ns) if any(ns) else ()))
+    return noted
+
+
+def folder_times(files: Iterable[StoredFile]) -> dict[str, int]:
+    """Those that are known, by path."""
+    return {
+        folder: ns
+        for file in files
+        for folder, ns in zip(_above(file.path), file.folders_written_ns, strict=False)
+        if ns
+    }
+
+
+def _above(path: str) -> list[str]:
+    parts = path.split("/")
+    return ["/".join(parts[:depth]) for depth in reversed(range(len(parts)))]
 
 
 def digests(files: list[StoredFile]) -> Json:
@@ -70,33 +104,36 @@ def place_of(path: str) -> str:
 
 def serialize(files: Iterable[StoredFile]) -> bytes:
     """A FileSet in protobuf's wire format."""
-    return b"".join(_field(1, _message(astuple(file))) for file in files)
+    return b"".join(_field(1, _message(file)) for file in files)
 
 
 def parse(data: bytes) -> list[StoredFile]:
     files = []
     for number, message in _fields(data):
         if number == 1 and isinstance(message, bytes):
+            fields = list(_fields(message))
             values = {
                 number: value.decode() if isinstance(value, bytes) else value
-                for number, value in _fields(message)
+                for number, value in fields
             }
             names = enumerate(StoredFile.__dataclass_fields__, start=1)
             found = {name: values[number] for number, name in names if number in values}
-            files.append(
-                StoredFile.from_json(
-                    found | {"executable": bool(values.get(4)), "writtenNs": values.get(7, 0)}
-                )
-            )
+            rest = {
+                "executable": bool(values.get(4)),
+                "writtenNs": values.get(7, 0),
+                "foldersWrittenNs": [ns for number, ns in fields if number == _FOLDER_TIMES],
+            }
+            files.append(StoredFile.from_json(found | rest))
     return files
 
 
-def _message(values: Iterable[str | int]) -> bytes:
+def _message(file: StoredFile) -> bytes:
+    *values, folders = astuple(file)
     return b"".join(
         _field(number, value.encode() if isinstance(value, str) else value)
         for number, value in enumerate(values, start=1)
         if value
-    )
+    ) + b"".join(_field(_FOLDER_TIMES, ns) for ns in folders)
 
 
 def _field(number: int, value: bytes | int) -> bytes:

@@ -103,6 +103,7 @@ class Local:
             raise ValueError(f"The path of the input {name} is empty.")
         self.name, self.source, self.by_row = name, source, by_row
         self.files: dict[str, LocalFile] = {}
+        self.folder_times: dict[str, int] = {}
         self._added: set[str] = set()
         if by_row:
             self.place = place_of(source[source.rfind("/", 0, source.index("{")) + 1 :])
@@ -134,11 +135,13 @@ class Local:
             self.files[path] = LocalFile(path, source, facts.st_size, executable, facts.st_mtime_ns)
         elif not stat.S_ISDIR(facts.st_mode) or source.resolve() in above:
             raise ValueError(f"{source} is a loop of links, or no ordinary file. Remove it.")
-        elif entries := sorted(source.iterdir()):
+        else:
+            self.folder_times[path] = max(1, facts.st_mtime_ns)
+            entries = sorted(source.iterdir())
             for entry in entries:
                 self._add(f"{path}/{entry.name}".lstrip("/"), entry, (*above, source.resolve()))
-        elif path:
-            self.files[f"{path}/"] = LocalFile(f"{path}/", source)
+            if path and not entries:
+                self.files[f"{path}/"] = LocalFile(f"{path}/", source)
         if len(self.files) > _MOST_FILES:
             raise ValueError(f"The input {self.name} has over {_MOST_FILES:,} files. Pack it.")
 

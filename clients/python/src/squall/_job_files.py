@@ -27,7 +27,7 @@ class Uploader:
     def __init__(self, open_store: Callable[[], Store]) -> None:
         self._open_store = open_store
         self._upload: Upload | None = None
-        self._sets: dict[tuple[LocalFile, ...], Json] = {}
+        self._sets: dict[tuple[tuple[LocalFile, ...], tuple[tuple[str, int], ...]], Json] = {}
 
     def close(self) -> None:
         if self._upload:
@@ -41,7 +41,7 @@ class Uploader:
         """
 
         def upload(local: Local) -> Json:
-            files = self._stored(tuple(local.files.values()))
+            files = self._stored(local)
             for old in earlier:
                 is_alike = (old["name"], old.get("path", "")) == (local.name, local.place)
                 if is_alike and "files" in old:
@@ -67,11 +67,13 @@ class Uploader:
         wanted = _file_sets.in_order(it for it in listed if local.inside(it.path) is not None)
         return _file_sets.digests(wanted).items() <= new.items()
 
-    def _stored(self, files: tuple[LocalFile, ...]) -> Json:
-        if files not in self._sets:
+    def _stored(self, local: Local) -> Json:
+        files = tuple(local.files.values())
+        key = (files, tuple(local.folder_times.items()))
+        if key not in self._sets:
             self._upload = self._upload or Upload(self._open_store())
-            self._sets[files] = self._upload.files(files)
-        return self._sets[files]
+            self._sets[key] = self._upload.files(files, local.folder_times)
+        return self._sets[key]
 
 
 def each_index(indexes: str) -> Iterator[int]:

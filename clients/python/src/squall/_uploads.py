@@ -5,7 +5,7 @@ import functools
 import hashlib
 import itertools
 import threading
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 
 from . import _file_sets, errors
@@ -64,18 +64,20 @@ class Upload:
         self._closed.set()
         self._store.close()
 
-    def files(self, files: Sequence[LocalFile]) -> Json:
+    def files(self, files: Sequence[LocalFile], folder_times: Mapping[str, int]) -> Json:
         """Stores them, the small ones packed together, and returns their FileSet."""
         is_first = self._generation is None
         while True:
             try:
-                return self._files_in_one_store(files)
+                return self._files_in_one_store(files, folder_times)
             except _StoreReplacedError:
                 if not is_first:
                     message = "The store was replaced during the upload. Submit again."
                     raise errors.UnavailableError(message) from None
 
-    def _files_in_one_store(self, files: Sequence[LocalFile]) -> Json:
+    def _files_in_one_store(
+        self, files: Sequence[LocalFile], folder_times: Mapping[str, int]
+    ) -> Json:
         packs = _packed(files)
         objects = [
             _Object(next(self._labels), sum(it.size for it in pack), functools.partial(_read, pack))
@@ -86,7 +88,7 @@ class Upload:
         for pack, sent in zip(packs, objects, strict=True):
             offsets = itertools.accumulate((file.size for file in pack), initial=0)
             stored += map(_describe, pack, itertools.repeat(sent.destination["name"]), offsets)
-        stored = _file_sets.in_order(stored)
+        stored = _file_sets.with_folder_times(_file_sets.in_order(stored), folder_times)
         totals = {"count": len(stored), "bytes": sum(file.bytes for file in stored)}
         return self._listed(stored) | totals | _file_sets.digests(stored)
 

@@ -680,6 +680,11 @@ def _submission(key: str | None, files: Iterable[File]) -> Json:
     shipped = present(
         files=[file.to_json() for file in files if not file.folder],
         folders=[file.path for file in files if file.folder],
+        folderTimes=[
+            {"path": file.path, "writtenNs": str(file.written_ns)}
+            for file in files
+            if file.folder and file.written_ns
+        ],
     )
     return present(key=key or _keys.draw(), files=shipped)
 

@@ -23,7 +23,7 @@ public final class FileTimes {
 
   /** What says whether two jobs were given the same files: not their times, nor inherited data. */
   public static Files without(Files files) {
-    Files.Builder plain = files.toBuilder();
+    Files.Builder plain = files.toBuilder().clearFolderTimes();
     for (File.Builder file : plain.getFilesBuilderList()) {
       file.clearWrittenNs();
       if (file.getInherited()) {

@@ -12,6 +12,7 @@ import picocli.CommandLine.Parameters;
 import squall.api.Checkpoint;
 import squall.api.File;
 import squall.api.FileTimes;
+import squall.api.FolderTimes;
 import squall.api.Input;
 import squall.api.Job;
 import squall.api.JobSpec;
@@ -133,6 +134,9 @@ final class ReproduceCommand extends ClientCommand {
       if (file.getExecutable()) {
         makeExecutable(path);
       }
+    }
+    for (var time : FolderTimes.of(shipped).entrySet()) {
+      FileTimes.restore(inside(folder, time.getKey()), time.getValue());
     }
   }
 

@@ -15,13 +15,13 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import picocli.CommandLine.Option;
 import squall.api.AsIsGlobs;
 import squall.api.File;
 import squall.api.FileTimes;
+import squall.api.FolderTimes;
 import squall.api.Limits;
 import squall.api.TextFiles;
 import squall.cli.CliException;
@@ -51,7 +51,7 @@ public final class ShippedFiles {
 
   private final NavigableMap<String, File> byPath = new TreeMap<>();
   private final Map<String, Path> sources = new HashMap<>();
-  private final NavigableSet<String> folders = new TreeSet<>();
+  private final NavigableMap<String, Long> folders = new TreeMap<>();
   private long bytes;
 
   public squall.api.Files read() throws IOException {
@@ -91,15 +91,16 @@ public final class ShippedFiles {
               && TextFiles.of(List.of(file)).haveFaults();
       all.addFiles(file.toBuilder().setAsIs(isTable || isChosen.test(file.getPath())));
     }
-    for (String folder : folders) {
+    for (String folder : folders.keySet()) {
       if (byPath.containsKey(folder)) {
         throw clash(folder);
       }
-      if (hasNoneIn(folders, folder) && hasNoneIn(byPath.navigableKeySet(), folder)) {
+      if (hasNoneIn(folders.navigableKeySet(), folder)
+          && hasNoneIn(byPath.navigableKeySet(), folder)) {
         all.addFolders(folder);
       }
     }
-    return all.build();
+    return all.addAllFolderTimes(FolderTimes.list(folders)).build();
   }
 
   private static boolean hasNoneIn(NavigableSet<String> paths, String folder) {
@@ -120,10 +121,19 @@ public final class ShippedFiles {
         if (!Files.isDirectory(file)) {
           add(file, path);
         } else if (!path.isEmpty()) {
-          folders.add(path);
+          folders.put(path, writtenNs(file));
         }
       }
     }
+    for (Path above = below ? plain.getParent() : null; above != null; above = above.getParent()) {
+      if (Files.isDirectory(above)) {
+        folders.put(above.toString(), writtenNs(above));
+      }
+    }
+  }
+
+  private static long writtenNs(Path path) throws IOException {
+    return FileTimes.toNs(Files.getLastModifiedTime(path));
   }
 
   private static void check(Path file) {
@@ -150,7 +160,7 @@ public final class ShippedFiles {
             .setPath(path)
             .setData(ByteString.copyFrom(Files.readAllBytes(source)))
             .setExecutable(Files.isExecutable(source))
-            .setWrittenNs(FileTimes.toNs(Files.getLastModifiedTime(source)))
+            .setWrittenNs(writtenNs(source))
             .build());
   }
 

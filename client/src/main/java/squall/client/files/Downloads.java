@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import squall.api.DownloadReply;
 import squall.api.DownloadRequest;
 import squall.api.FileSet;
+import squall.api.FolderTimes;
 import squall.api.Limits;
 import squall.api.ObjectRef;
 import squall.api.ObjectsGrpc;
@@ -129,6 +130,7 @@ public final class Downloads {
         damages.add(describe(file.stored.getPath(), file.stored.getObject(), file.damage()));
       }
     }
+    target.date(FolderTimes.of(files));
     if (!damages.isEmpty()) {
       throw damaged(damages);
     }

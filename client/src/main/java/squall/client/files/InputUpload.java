@@ -83,7 +83,8 @@ public final class InputUpload implements AutoCloseable {
   /** The same, but none of its files is checked. */
   public Input addAsIs(LocalInput local) throws IOException {
     try {
-      return local.input().toBuilder().setFiles(uploads.files(local.files(), transfer)).build();
+      var files = uploads.files(local.files(), local.folderTimes(), transfer);
+      return local.input().toBuilder().setFiles(files).build();
     } catch (StoreUnavailableException | InterruptedIOException | SquallException e) {
       record.close();
       throw e;

@@ -24,6 +24,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import squall.api.Columns;
+import squall.api.FileTimes;
 import squall.api.Input;
 import squall.api.Limits;
 import squall.api.TextFiles;
@@ -37,6 +38,7 @@ public final class LocalInput {
   private final String template;
   private final NavigableMap<String, LocalFile> byPath = new TreeMap<>();
   private final Map<String, Path> sources = new HashMap<>();
+  private final Map<String, Long> folderTimes = new HashMap<>();
   private final Set<String> places = new HashSet<>();
   private String history = "";
   private long bytes;
@@ -146,14 +148,22 @@ public final class LocalInput {
     return List.copyOf(byPath.values());
   }
 
+  Map<String, Long> folderTimes() {
+    return folderTimes;
+  }
+
   private void addTree(String place, Path root) throws IOException {
     try (Stream<Path> tree = Files.walk(root, FileVisitOption.FOLLOW_LINKS)) {
       for (Path file : (Iterable<Path>) tree::iterator) {
         check(file);
         String path =
             FileSets.placeOf((place + "/" + root.relativize(file)).replaceFirst("^/", ""));
+        LocalFile found = LocalFile.of(path, file);
+        if (found.path().endsWith("/")) {
+          folderTimes.put(path, FileTimes.toNs(found.written()));
+        }
         if (!path.isEmpty()) {
-          add(LocalFile.of(path, file));
+          add(found);
           sources.put(path, file);
           note(path, file);
         }

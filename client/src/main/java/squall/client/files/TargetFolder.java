@@ -4,11 +4,14 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import com.google.common.base.Splitter;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import squall.api.FileTimes;
 
 /** A folder that is being filled. Neither a path nor a link that lies in it can lead outside. */
 final class TargetFolder {
@@ -33,6 +36,17 @@ final class TargetFolder {
       }
     }
     return path.endsWith("/") ? place : child(place, parts.get(parts.size() - 1), path);
+  }
+
+  /** Gives prepared folders their times, once nothing more is written into them. */
+  void date(Map<String, Long> folders) throws IOException {
+    for (var folder : folders.entrySet()) {
+      try {
+        FileTimes.restore(root.resolve(folder.getKey()), folder.getValue());
+      } catch (FileSystemException e) {
+        // On a share that belongs to another user, a user may write but not set times.
+      }
+    }
   }
 
   private static Path child(Path folder, String name, String path) throws IOException {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import squall.api.Destination;
 import squall.api.FileSet;
 import squall.api.FileTimes;
+import squall.api.FolderTimes;
 import squall.api.Limits;
 import squall.api.NewObject;
 import squall.api.ObjectRef;
@@ -63,10 +64,16 @@ public final class Uploads {
 
   /** Stores files, the small ones packed together, and a list of them if that is long. */
   public FileSet files(List<LocalFile> files, Transfer transfer) throws IOException {
+    return files(files, Map.of(), transfer);
+  }
+
+  /** The same, with their {@link FolderTimes}. */
+  public FileSet files(List<LocalFile> files, Map<String, Long> folders, Transfer transfer)
+      throws IOException {
     boolean isFirst = labels == 0;
     while (true) {
       try {
-        return filesInOneStore(files, transfer);
+        return filesInOneStore(files, folders, transfer);
       } catch (StoreReplacedException e) {
         if (!isFirst) {
           throw e;
@@ -75,7 +82,8 @@ public final class Uploads {
     }
   }
 
-  private FileSet filesInOneStore(List<LocalFile> files, Transfer transfer) throws IOException {
+  private FileSet filesInOneStore(
+      List<LocalFile> files, Map<String, Long> folders, Transfer transfer) throws IOException {
     List<StoredFile> stored = new ArrayList<>();
     List<Pack> packs = new ArrayList<>();
     for (List<LocalFile> members : packed(files)) {
@@ -86,7 +94,7 @@ public final class Uploads {
     files.stream().filter(it -> it.bytes() == 0).forEach(it -> stored.add(empty(it)));
     stored.sort(Comparator.comparing(StoredFile::getPath));
 
-    FileSet listed = FileSet.newBuilder().addAllFiles(stored).build();
+    FileSet listed = FileSet.newBuilder().addAllFiles(FolderTimes.attach(stored, folders)).build();
     FileSet.Builder set =
         listed.getSerializedSize() <= Limits.LISTED_FILES_BYTES
             ? listed.toBuilder()

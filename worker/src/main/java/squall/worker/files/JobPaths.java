@@ -11,7 +11,6 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import squall.worker.files.OutputFiles.Mounted;
 import squall.worker.linux.ImageRoot;
 
 /**
@@ -22,7 +21,7 @@ import squall.worker.linux.ImageRoot;
  * @param imageAttempt the attempt's folder, if the job runs in an image, and so has a /tmp of its
  *     own
  */
-record JobPaths(Map<Object, Mounted> mounts, @Nullable Path imageAttempt) {
+record JobPaths(Map<Object, Path> mounts, @Nullable Path imageAttempt) {
   private static final Path TOP = Path.of("/");
 
   /** As in Linux. */
@@ -35,7 +34,7 @@ record JobPaths(Map<Object, Mounted> mounts, @Nullable Path imageAttempt) {
    * @param onMachine the same for the worker
    * @param input the mounted one that it lies in
    */
-  record Place(Path real, Path onMachine, @Nullable Mounted input, BasicFileAttributes facts) {}
+  record Place(Path real, Path onMachine, @Nullable Path input, BasicFileAttributes facts) {}
 
   /** Null if an absolute path leads nowhere. */
   @Nullable Place follow(Path path) throws IOException {
@@ -131,10 +130,10 @@ record JobPaths(Map<Object, Mounted> mounts, @Nullable Path imageAttempt) {
         }
         return follow(folder, Files.readSymbolicLink(onMachine));
       }
-      Mounted input = mounts.get(facts.fileKey());
+      Path input = mounts.get(facts.fileKey());
       return input == null
           ? new Place(real, onMachine, folder.input(), facts)
-          : new Place(real, input.bytes(), input, facts(input.bytes()));
+          : new Place(real, input, input, facts(input));
     }
   }
 }

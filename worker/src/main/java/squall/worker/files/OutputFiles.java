@@ -2,6 +2,7 @@ package squall.worker.files;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Maps;
 import java.io.IOException;
@@ -25,6 +26,8 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import squall.api.Columns;
+import squall.api.FileTimes;
+import squall.api.FolderTimes;
 import squall.api.Lease;
 import squall.api.Limits;
 import squall.client.files.LocalFile;
@@ -38,9 +41,6 @@ public final class OutputFiles {
       super(why);
     }
   }
-
-  /** Where the bytes of a mounted input lie, and where the times that the job saw. */
-  public record Mounted(Path bytes, Path times) {}
 
   private final Path root;
   private final JobPaths view;
@@ -67,12 +67,11 @@ public final class OutputFiles {
    *
    * @param mounts as in {@link JobPaths}
    */
-  public static OutputFiles toStore(Path root, Lease lease, Map<Object, Mounted> mounts) {
+  public static OutputFiles toStore(Path root, Lease lease, Map<Object, Path> mounts) {
     return new OutputFiles(root, lease, mounts, true);
   }
 
-  private OutputFiles(
-      Path root, Lease lease, Map<Object, Mounted> mounts, boolean followsToInputs) {
+  private OutputFiles(Path root, Lease lease, Map<Object, Path> mounts, boolean followsToInputs) {
     this.root = root;
     this.followsToInputs = followsToInputs;
     view = new JobPaths(mounts, lease.getSpec().getImage().isEmpty() ? null : root.getParent());
@@ -89,13 +88,8 @@ public final class OutputFiles {
 
   /** A plain file, which must still lie below {@code root} whenever it is opened. */
   public static LocalFile inside(Path root, Path real, String path) throws IOException {
-    return inside(root, real, real, path);
-  }
-
-  private static LocalFile inside(Path root, Path real, Path dated, String path)
-      throws IOException {
     PosixFileAttributes facts =
-        Files.readAttributes(dated, PosixFileAttributes.class, NOFOLLOW_LINKS);
+        Files.readAttributes(real, PosixFileAttributes.class, NOFOLLOW_LINKS);
     LocalFile.Source source =
         new LocalFile.Source() {
           @Override
@@ -111,7 +105,7 @@ public final class OutputFiles {
 
           @Override
           public FileTime written() throws IOException {
-            return Files.getLastModifiedTime(dated, NOFOLLOW_LINKS);
+            return Files.getLastModifiedTime(real, NOFOLLOW_LINKS);
           }
         };
     boolean executable = facts.permissions().contains(PosixFilePermission.OWNER_EXECUTE);
@@ -190,6 +184,20 @@ public final class OutputFiles {
     return tree;
   }
 
+  /** For the folders that these lie in, as in {@link FolderTimes}. */
+  public Map<String, Long> folderTimes(List<LocalFile> tree) throws IOException {
+    Map<String, Long> times = new HashMap<>();
+    for (LocalFile file : tree) {
+      for (String folder : FolderTimes.above(file.path())) {
+        if (!folder.isEmpty() && !times.containsKey(folder)) {
+          JobPaths.Place place = view.follow(root.resolve(folder));
+          times.put(folder, place == null ? 0 : FileTimes.toNs(place.facts().lastModifiedTime()));
+        }
+      }
+    }
+    return times;
+  }
+
   /**
    * The links that lead out of the folder, and that matched or have a match behind them.
    *
@@ -223,13 +231,7 @@ public final class OutputFiles {
     if (!Files.isReadable(place.onMachine())) {
       throw new Unfit(path + " may not be read");
     }
-    Mounted input = place.input();
-    Path found = place.onMachine();
-    LocalFile file =
-        input == null
-            ? inside(root, found, path)
-            : inside(
-                input.bytes(), found, input.times().resolve(input.bytes().relativize(found)), path);
+    LocalFile file = inside(requireNonNullElse(place.input(), root), place.onMachine(), path);
     bytes += file.bytes();
     byPath.put(path, file);
     requireFew(byPath.size());

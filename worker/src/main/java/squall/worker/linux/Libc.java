@@ -48,7 +48,6 @@ enum Libc {
   READ,
   SETFSGID,
   SETFSUID,
-  SETXATTR,
   SIGACTION,
   STATFS,
   STATVFS,

@@ -55,12 +55,8 @@ public final class Namespaces extends Restriction {
     OWN_PROCESS_LIST
   }
 
-  /**
-   * A file or folder that is seen, read-only, in the place of another.
-   *
-   * @param stubs give its files other times
-   */
-  public record ReadOnly(Path source, Overlay.@Nullable Stubs stubs, Path place) {}
+  /** A file or folder that is seen, read-only, in the place of another. */
+  public record ReadOnly(Path source, Path place) {}
 
   private final List<ReadOnly> readOnly;
   private final Set<Extra> extras;
@@ -140,12 +136,7 @@ public final class Namespaces extends Restriction {
     // The machine's later mounts still arrive, and ours never leave.
     steps.add(SystemCall.MOUNT, 0, steps.text("/"), 0, MS_REC | MS_SLAVE);
     for (ReadOnly mount : readOnly) {
-      Overlay.Stubs stubs = mount.stubs();
-      if (stubs == null) {
-        ImageRoot.bind(steps, mount.source(), mount.place());
-      } else {
-        stubs.mount(steps, mount.source(), mount.place());
-      }
+      ImageRoot.bind(steps, mount.source(), mount.place());
       ImageRoot.makeReadOnly(steps, mount.place());
     }
     if (image == null) {

@@ -73,7 +73,7 @@ public final class ProcessRunner implements Runner {
       NewlyHiddenPaths.keep(confinement::hiddenElsewhere, supervisor, events);
     }
     CacheSpace space = new CacheSpace(settings.cacheBytes());
-    InputCache inputs = new InputCache(workspace, space, confinement.overlay());
+    InputCache inputs = new InputCache(workspace, space, settings.user());
     Transfers transfers = new Transfers(loop, servers, secret);
     context =
         new RunnerContext(

@@ -1,8 +1,6 @@
 package squall.worker.process;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static squall.api.Outcome.OUTCOME_CANCELLED;
 import static squall.api.Outcome.OUTCOME_FAILED;
 
@@ -11,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -19,6 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.Cause;
 import squall.api.File;
+import squall.api.FolderTimes;
 import squall.api.Input;
 import squall.api.JobSpec;
 import squall.api.Lease;
@@ -117,6 +117,88 @@ class InputsTest extends Bench {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aSearchOfOneFileSystemFindsAnInputsFiles(boolean confined) throws Exception {
+    confine(confined);
+    assertThat(outside("mkdir s; echo one > s/1")).isTrue();
+    var spec = JobSpec.newBuilder().addInputs(input("v", "", "1"));
+
+    String search = "find . -xdev -name 1; tar -c --one-file-system . | tar -t ./v/1";
+
+    assertThat(run(script(search).setSpec(spec)).output()).isEqualTo("./v/1\n./v/1\n");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 1000", "false, 1000", "true, 4000000000"})
+  void aStaleBuildStaysStaleThroughTarAndIsNotOfTheFuture(boolean confined, long builtS)
+      throws Exception {
+    confine(confined);
+    String home = "mkdir s; cd s; touch -d @%d.9 sim; touch -d @%d.1 main.c; touch -d @%d notes";
+    assertThat(outside(home.formatted(builtS, builtS + 1, builtS + 3600))).isTrue();
+    var spec = JobSpec.newBuilder().addInputs(input("v", "", "main.c", "notes", "sim"));
+
+    String copy =
+        "touch now; find v -newer now; tar -cC v sim main.c | tar -x; find main.c -newer sim";
+
+    assertThat(run(script(copy).setSpec(spec)).output()).isEqualTo("main.c\n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void foldersAreDatedLikeFilesAtEachStart(boolean confined) throws Exception {
+    confine(confined);
+    assertThat(outside("mkdir -p s/old s/new; touch -d @1000 s/schema s/old/1 s/new/1")).isTrue();
+    List<LocalFile> files = new ArrayList<>();
+    for (String path : List.of("schema", "old/1", "new/1")) {
+      files.add(LocalFile.of(path, dir.resolve("s").resolve(path)));
+    }
+    var times = Map.of("", 998_000_000_000L, "old", 999_000_000_000L, "new", 1_001_000_000_000L);
+    var input = Input.newBuilder().setName("v");
+    input.setFiles(store.uploads().files(files, times, FakeStore.transfer()));
+    var spec = JobSpec.newBuilder().addInputs(input).setCwd(dir.toString());
+    String build =
+        """
+        cd $SQUALL_JOB_DIR; find v -type d -newer v/schema; find v ! -newer $DIR/built
+        echo > $DIR/built\
+        """;
+    assertThat(outside("touch built")).isTrue();
+
+    for (int job = 0; job < 3; job++) {
+      assertThat(run(script(build).setSpec(spec)).output()).isEqualTo("v/new\n");
+    }
+  }
+
+  @Test
+  void soAreShippedFoldersThoughAnInputLiesInOne() throws Exception {
+    assertThat(outside("mkdir s; touch s/1")).isTrue();
+    shipped =
+        squall.api.Files.newBuilder()
+            .addFiles(File.newBuilder().setPath("schema").setWrittenNs(2_000))
+            .addFiles(File.newBuilder().setPath("old/1").setWrittenNs(1_000))
+            .addFolders("new")
+            .addAllFolderTimes(FolderTimes.list(Map.of("old", 1_000L, "new", 3_000L)))
+            .build();
+    var spec = JobSpec.newBuilder().setFilesDigest("d").addInputs(input("old/v", "1", "1"));
+
+    assertThat(run(script("find * -type d -newer schema").setSpec(spec)).output())
+        .isEqualTo("new\n");
+  }
+
+  @Test
+  void aStoredFolderIsAsStaleInTheNextJob() throws Exception {
+    String make = "mkdir -p o/old/deep o/new; touch o/old/deep/1 o/schema;";
+    String age = "touch -d @1 o/old o/old/deep; touch -d @2 o/schema; touch -d @3 o o/new";
+    var files =
+        run(script(make + age).setSpec(JobSpec.newBuilder().addOutputs("o"))).stored().getFiles();
+    var spec =
+        JobSpec.newBuilder()
+            .addInputs(Input.newBuilder().setName("v").setPath("o").setFiles(files));
+
+    assertThat(run(script("find v -type d -newer v/schema").setSpec(spec)).output())
+        .isEqualTo("v\nv/new\n");
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"cp -p old/r.tap .", "tar -cC old r.tap | tar -x"})
   void aReportThatIsCopiedFromAnInputWithItsTimeIsStillOld(String copy) throws Exception {
     String write = "printf '1..1\\nok 1\\n' >";
@@ -156,25 +238,8 @@ class InputsTest extends Bench {
 
     assertThat(first.end().output()).isEqualTo("up\none\n");
     assertThat(second.end().output()).isEqualTo("up\none\n");
+    assertThat(cached()).hasSize(2);
     assertThat(store.downloads).hasSize(1);
-  }
-
-  @Test
-  void jobsThatRunAtOnceShareTheBytesOfAnInput() throws Exception {
-    assumeTrue(
-        runner.describeConfinement().contains("cannot see")
-            && !runner.describeConfinement().contains("own copy"));
-    assertThat(outside("mkdir s; yes | head -c 500000 > s/1")).isTrue();
-    var spec = JobSpec.newBuilder().addInputs(input("v", "1", "1"));
-    String job = "echo up; until [ -e $DIR/go ]; do sleep 0.05; done; cmp v $DIR/s/1";
-    List<Job> jobs =
-        Stream.generate(() -> start(script(job).setSpec(spec)).saying("up")).limit(5).toList();
-
-    assertThat(cachedBytes()).isBetween(500_000L, 600_000L);
-    assertThat(outside("touch go")).isTrue();
-    for (Job each : jobs) {
-      assertThat(each.end().succeeded()).isTrue();
-    }
   }
 
   @Test
@@ -321,45 +386,30 @@ class InputsTest extends Bench {
     for (int index : List.of(1, 2, 1, 3, 1)) {
       assertThat(run(script("head -1 v").setIndex(index).setSpec(spec)).output())
           .isEqualTo(index + "\n");
-      eventually(() -> cachedBytes() <= 1 << 20);
+      eventually(() -> cached().size() <= 2);
     }
     assertThat(store.downloads).hasSize(3);
   }
 
-  /** The first in the cache holds the bytes, and the last what gives them their times. */
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aPassCountsForNothingIfPartOfItsInputWasRemoved(boolean fromFirst) throws Exception {
+  @Test
+  void aPassCountsForNothingIfPartOfItsInputWasRemoved() throws Exception {
     assertThat(outside("mkdir s; echo one > s/1")).isTrue();
     var lease =
         script("echo up; until [ -e $DIR/go ]; do sleep 0.05; done; ls v")
             .setSpec(JobSpec.newBuilder().addInputs(input("v", "", "1")));
     Job job = start(lease).saying("up");
-    Path input = fromFirst ? cached().getFirst() : cached().getLast();
-    assertThat(outside("chmod u+w %s; rm -f %1$s/1; touch go".formatted(input))).isTrue();
+    assertThat(outside("chmod u+w %s; rm -f %1$s/1; touch go".formatted(cached().getFirst())))
+        .isTrue();
 
     assertThat(job.end().cause()).isEqualTo(Cause.CAUSE_FILES_LOST);
     assertThat(run(lease).output()).isEqualTo("up\n1\n");
-  }
-
-  /** What the cached files take on the disk, or more if one is just being removed. */
-  private long cachedBytes() throws Exception {
-    var du = new ArrayList<>(List.of("du", "-csB1", "/dev/null"));
-    cached().forEach(path -> du.add(path.toString()));
-    return new ProcessBuilder(du)
-        .start()
-        .inputReader(UTF_8)
-        .lines()
-        .mapToLong(line -> Long.parseLong(line.split("\t", -1)[0]))
-        .max()
-        .orElseThrow();
   }
 
   private List<Path> cached() throws IOException {
     try (Stream<Path> folders = Files.walk(dir.resolve("work"), 2)) {
       Path own = folders.toList().getLast();
       try (Stream<Path> entries = Files.list(own)) {
-        return entries.map(it -> it.resolve("input")).filter(Files::exists).sorted().toList();
+        return entries.map(it -> it.resolve("input")).filter(Files::exists).toList();
       }
     }
   }

@@ -13,6 +13,7 @@ import java.util.TreeSet;
 import squall.api.File;
 import squall.api.FileTimes;
 import squall.api.Files;
+import squall.api.FolderTime;
 import squall.api.JobSpec;
 import squall.api.Limits;
 import squall.api.ShippedPaths;
@@ -42,7 +43,16 @@ public record SubmittedFiles(ByteString bytes, String digest) {
     Checks.atMost("Bytes of files (give larger ones as inputs)", size, Limits.FILES_BYTES);
     checkPaths(paths);
     List<String> folders = files.getFoldersList().stream().sorted().toList();
-    Files standard = Files.newBuilder().addAllFiles(sorted).addAllFolders(folders).build();
+    List<FolderTime> times =
+        files.getFolderTimesList().stream().sorted(comparing(FolderTime::getPath)).toList();
+    long timeBytes = Files.newBuilder().addAllFolderTimes(times).build().getSerializedSize();
+    Checks.atMost("Bytes in the paths of folders", timeBytes, Limits.FILES_BYTES);
+    Files standard =
+        Files.newBuilder()
+            .addAllFiles(sorted)
+            .addAllFolders(folders)
+            .addAllFolderTimes(times)
+            .build();
     return new SubmittedFiles(
         standard.toByteString(), sha256(FileTimes.without(standard).toByteString()));
   }

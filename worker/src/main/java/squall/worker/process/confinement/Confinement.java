@@ -15,14 +15,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import squall.api.FileTimes;
-import squall.api.FileTrees;
 import squall.worker.linux.Child;
 import squall.worker.linux.Descriptor;
 import squall.worker.linux.ImageRoot;
 import squall.worker.linux.Namespaces;
 import squall.worker.linux.Namespaces.Extra;
-import squall.worker.linux.Overlay;
 import squall.worker.linux.Self;
 import squall.worker.linux.SpawnRequest;
 import squall.worker.linux.Spawner;
@@ -57,8 +54,6 @@ public final class Confinement {
   /** Null if jobs are not confined. */
   private @Nullable Set<Extra> extras;
 
-  private @Nullable Overlay overlay;
-
   /** Why the last choice that failed did. */
   private String refusal = "";
 
@@ -86,8 +81,6 @@ public final class Confinement {
       if (!isWanted || !choose(trial)) {
         succeeds(user.impersonate(trial));
         requireTokensUnreadable();
-      } else {
-        chooseOverlay(workspace);
       }
     } catch (CannotRun e) {
       throw new IOException(
@@ -170,11 +163,6 @@ public final class Confinement {
     return extras != null;
   }
 
-  /** How jobs can share an input's bytes and not its times, or null if they cannot. */
-  public @Nullable Overlay overlay() {
-    return overlay;
-  }
-
   /** Without a user namespace, a process finds the machine's files through /proc. */
   public boolean canHideMachine() {
     return extras != null && extras.contains(USER_NAMESPACE);
@@ -192,11 +180,10 @@ public final class Confinement {
           .formatted(exposed, refused("user namespaces"));
     }
     List<String> paths = hiddenNow().stream().map(Path::toString).toList();
-    return "Jobs are confined, and cannot see into %s.%s%s"
+    return "Jobs are confined, and cannot see into %s.%s"
         .formatted(
             String.join(", ", paths),
-            extras.contains(OWN_PROCESS_LIST) ? "" : " They do see other processes' arguments.",
-            overlay != null ? "" : " Each needs room for its own copy of its inputs.");
+            extras.contains(OWN_PROCESS_LIST) ? "" : " They do see other processes' arguments.");
   }
 
   private String refused(String what) {
@@ -234,40 +221,6 @@ public final class Confinement {
       refusal = String.valueOf(e.getMessage());
     }
     return false;
-  }
-
-  private void chooseOverlay(Workspace workspace) throws IOException, InterruptedException {
-    for (Overlay choice : Overlay.values()) {
-      Path folder = workspace.newPath("trial");
-      try {
-        if (showsSharedBytes(choice, Files.createDirectory(folder))) {
-          overlay = choice;
-          return;
-        }
-      } catch (IOException _) {
-        // The kernel, the disk or our rights do not allow it.
-      } finally {
-        FileTrees.delete(folder);
-      }
-    }
-  }
-
-  private boolean showsSharedBytes(Overlay choice, Path folder)
-      throws IOException, InterruptedException {
-    Path shared = Files.createDirectory(folder.resolve("shared")).resolve("file");
-    Path layer = Files.createDirectory(folder.resolve("stubs"));
-    var stubs = new Overlay.Stubs(choice, layer.resolve("file"));
-    Path own = Files.createDirectory(folder.resolve("own"));
-    Path place = Files.createFile(own.resolve("file"));
-    choice.writeStub(layer, stubs.path(), Files.size(Files.writeString(shared, "bytes\n")));
-    for (Path path : List.of(own, stubs.path())) {
-      Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rwxr-xr-x"));
-    }
-    FileTimes.restore(stubs.path(), 1);
-    String script = "read -r line < \"$1\" && [ \"$line\" = bytes ] && [ \"$1\" -ot \"$2\" ]";
-    SpawnRequest trial = SpawnRequest.chore(script, place.toString(), own.toString());
-    var input = new Namespaces.ReadOnly(shared, stubs, place);
-    return succeeds(apply(trial, List.of(own), List.of(input), null));
   }
 
   private void requireTokensUnreadable() throws IOException, InterruptedException {

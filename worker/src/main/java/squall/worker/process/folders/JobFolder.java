@@ -60,8 +60,9 @@ public record JobFolder(Path root) {
     Files.createDirectory(root);
     Files.createDirectory(exchange());
     user.give(Files.createDirectory(tmp()));
-    ShippedFileCache.layOut(files, work(), user, inputs.datingOf(files));
+    var times = ShippedFileCache.layOut(files, work(), user, inputs.dating());
     inputs.layOut(this);
+    ShippedFileCache.dateFolders(files, work(), times);
     if (lease.getCheckpoint().getSequence() > 0 && !lease.getCheckpoint().hasObject()) {
       Spawner.writeNew(checkpoint(), lease.getCheckpoint().getData());
       user.give(checkpoint());

@@ -7,6 +7,9 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
+import java.time.temporal.ChronoField;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -77,6 +80,7 @@ public final class Workspace {
   private final boolean sharedWithJobUser;
   private final Watchdog watchdog;
   private final Seal seal;
+  private final boolean keepsWholeSeconds;
   private Descriptor lock;
   private Object identity;
   private final AtomicLong made = new AtomicLong();
@@ -108,11 +112,25 @@ public final class Workspace {
       if (workDir instanceof WorkDir.Protected) {
         protectIn(real(workDir.path()), tags);
       }
+      keepsWholeSeconds = dropsFractionsOfTimes(newPath("clock"));
     } catch (IOException e) {
       watchdog.unleash();
       throw e;
     }
     identity = identity();
+  }
+
+  private static boolean dropsFractionsOfTimes(Path trial) throws IOException {
+    FileTime time = FileTime.from(Instant.now().with(ChronoField.NANO_OF_SECOND, 1_000));
+    Files.setLastModifiedTime(Files.createFile(trial), time);
+    boolean isKept = Files.getLastModifiedTime(trial).equals(time);
+    Files.delete(trial);
+    return !isKept;
+  }
+
+  /** Whether its disk gives files no finer times. */
+  public boolean keepsWholeSeconds() {
+    return keepsWholeSeconds;
   }
 
   private Path real(Path workDir) throws IOException {

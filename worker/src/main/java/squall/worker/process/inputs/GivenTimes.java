@@ -1,14 +1,15 @@
 package squall.worker.process.inputs;
 
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import squall.api.File;
+import squall.api.Files;
+import squall.api.FolderTimes;
 
 /**
- * Dates the files that a job is given just before its start, in the order in which they were
- * written. So make finds stale what is stale at home, and also whatever was built on this machine
+ * Dates the files and folders that a job is given just before its start, in the order in which they
+ * were written. So make finds stale what is stale at home, and also what was built on this machine
  * before the job, whichever of the two machines' clocks is ahead. See journal/input-times.md.
  */
 public final class GivenTimes {
@@ -21,34 +22,77 @@ public final class GivenTimes {
   /** By so much a file system's clock may lag. */
   private static final long LONGEST_TICK_NS = 10_000_000;
 
-  /** From a file's `written_ns` to its new time, once the job has a folder. */
+  /** The one that the job does without would take a second of waiting for each second of files. */
+  enum Spacing {
+    /** Every file is newer than all that was built before the job. */
+    ALL_NEW,
+
+    /**
+     * Files of different seconds get different seconds, so tools such as tar keep their order.
+     * Those of the last second are newer than all that was built before the job.
+     */
+    SECONDS_APART;
+
+    static Spacing of(boolean mayFindABuild) {
+      return mayFindABuild ? ALL_NEW : SECONDS_APART;
+    }
+  }
+
+  /** From a `written_ns` to its new time, once the job has a folder. */
   public interface Rule {
     LongUnaryOperator forFolderMadeAt(long startNs);
   }
 
-  private GivenTimes() {}
+  private final long[] written;
+  private final Spacing spacing;
+  private final long stepNs;
 
-  static LongStream of(List<File> shipped) {
-    return shipped.stream().mapToLong(File::getWrittenNs);
+  /** With {@code wholeSeconds}, the disk keeps no finer times. */
+  GivenTimes(LongStream written, Spacing spacing, boolean wholeSeconds) {
+    this.written = written.filter(ns -> ns != 0).sorted().distinct().toArray();
+    this.spacing = spacing;
+    stepNs = wholeSeconds ? SECOND_NS : FINEST_STEP_NS;
   }
 
-  /** After so long, even the oldest of so many files is dated after what has been built so far. */
-  static long waitMs(long files) {
-    return Math.ceilDiv(files * FINEST_STEP_NS + MARGIN_NS + LONGEST_TICK_NS, 1_000_000);
+  static LongStream of(Files shipped) {
+    return LongStream.concat(
+        shipped.getFilesList().stream().mapToLong(File::getWrittenNs),
+        FolderTimes.of(shipped).values().stream().mapToLong(ns -> ns));
+  }
+
+  /** After so long, those that must be new are dated after what has been built so far. */
+  long waitMs() {
+    long steps =
+        Arrays.stream(written)
+            .filter(
+                ns -> spacing == Spacing.ALL_NEW || shareASecond(ns, written[written.length - 1]))
+            .count();
+    long ns = steps * stepNs + Math.max(stepNs, MARGIN_NS) + stepNs + LONGEST_TICK_NS;
+    return Math.ceilDiv(ns, 1_000_000);
   }
 
   /**
-   * From a file's `written_ns` to its new time. A file that came with none counts as the newest.
+   * From a `written_ns` to its new time. What came with none counts as the newest.
    *
    * @param startNs a time that the folder's file system has just given. No write can leave an
    *     earlier one
    */
-  static LongUnaryOperator dating(LongStream written, long startNs) {
-    long stepNs = startNs % SECOND_NS == 0 ? SECOND_NS : FINEST_STEP_NS;
+  LongUnaryOperator endingAt(long startNs) {
     long newestNs = startNs - Math.max(stepNs, MARGIN_NS);
-    long[] times = written.sorted().distinct().toArray();
-    long oldestNs = newestNs - stepNs * times.length;
-    return writtenNs ->
-        writtenNs == 0 ? newestNs : oldestNs + stepNs * Arrays.binarySearch(times, writtenNs);
+    long[] given = new long[written.length];
+    long ns = newestNs;
+    for (int i = written.length - 1; i >= 0; i--) {
+      boolean apart =
+          spacing == Spacing.SECONDS_APART
+              && i + 1 < written.length
+              && !shareASecond(written[i], written[i + 1]);
+      ns -= (apart ? ns % SECOND_NS : 0) + stepNs;
+      given[i] = ns;
+    }
+    return writtenNs -> writtenNs == 0 ? newestNs : given[Arrays.binarySearch(written, writtenNs)];
+  }
+
+  private static boolean shareASecond(long oneNs, long otherNs) {
+    return oneNs / SECOND_NS == otherNs / SECOND_NS;
   }
 }

@@ -1,31 +1,27 @@
 package squall.worker.process.inputs;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongUnaryOperator;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import squall.api.FileTimes;
 import squall.api.FileTrees;
-import squall.api.StoredFile;
 import squall.client.files.Downloads;
 import squall.client.files.InputFiles;
 import squall.client.files.Transfer;
 import squall.worker.files.Turns;
 import squall.worker.linux.Disk;
-import squall.worker.linux.Namespaces;
-import squall.worker.linux.Overlay;
 import squall.worker.linux.Spawner;
+import squall.worker.process.confinement.JobUser;
 import squall.worker.process.folders.Manifest;
 import squall.worker.process.folders.Workspace;
 import squall.worker.process.outputs.CopiedReports;
@@ -41,11 +37,10 @@ public final class InputCache {
 
   private static final String CONTENT = "input";
 
+  static final Set<PosixFilePermission> OURS_ALONE = PosixFilePermissions.fromString("rwx------");
+
   /** What a file is counted as at least, and so a bound on their number. */
   private static final long LEAST_BYTES = 16 << 10;
-
-  /** An inode, and at most a block for its attributes. */
-  private static final long STUB_BYTES = 4 << 10;
 
   /**
    * A digest is only its submitter's claim, and proves no right to the files. Whoever may submit to
@@ -53,67 +48,41 @@ public final class InputCache {
    */
   private record Content(String queue, String digest, boolean isFolder, HashCode modesAndTimes) {}
 
-  /**
-   * Jobs share copy 0. Each of the others serves one job at a time, which dates it anew. Those hold
-   * only stubs, if there is an overlay.
-   */
-  private record Key(Content content, int copy) {}
-
-  /** What one job has of one input, until it is released. */
-  record Held(Entry bytes, @Nullable Entry stubs) {
-    /** The file or folder whose times the job sees. */
-    Path dated() {
-      return (stubs == null ? bytes : stubs).path();
-    }
-
-    boolean isWhole() {
-      return bytes.isWhole() && (stubs == null || stubs.isWhole());
-    }
-  }
-
-  private interface FileCopier {
-    void copy(Path file, Path copy) throws IOException;
-  }
+  /** Jobs share copy 0. Each of the others serves one job at a time, which dates it anew. */
+  private record Key(Content content, long copy) {}
 
   private final Workspace workspace;
   private final CacheSpace space;
-  private final @Nullable Overlay overlay;
+  private final JobUser user;
   private final Turns<Content> turns = new Turns<>();
   private final Map<Key, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
+  private long copies;
 
-  public InputCache(Workspace workspace, CacheSpace space, @Nullable Overlay overlay) {
+  public InputCache(Workspace workspace, CacheSpace space, JobUser user) {
     this.workspace = workspace;
     this.space = space;
-    this.overlay = overlay;
+    this.user = user;
   }
 
   /**
-   * Returns the input, whole.
+   * Returns the input, whole, and keeps it until it is released.
    *
-   * @param ownTimes no other job sees the times of {@link Held#dated} meanwhile, which may be any
+   * @param alone no other job gets this copy meanwhile, and its files may have any times
    */
-  Held acquire(
-      String queue, InputFiles input, boolean ownTimes, Downloads downloads, Transfer transfer)
+  Entry acquire(
+      String queue, InputFiles input, boolean alone, Downloads downloads, Transfer transfer)
       throws IOException {
     Hasher facts = Hashing.sha256().newHasher();
     input.files().forEach(it -> facts.putBoolean(it.getExecutable()).putLong(it.getWrittenNs()));
     Content content = new Content(queue, input.digest(), input.isFolder(), facts.hash());
-    Entry bytes = acquireBytes(content, input, ownTimes && overlay == null, downloads, transfer);
-    try {
-      return new Held(
-          bytes, ownTimes && overlay != null ? acquireStubs(overlay, bytes, input) : null);
-    } catch (IOException | RuntimeException e) {
-      release(bytes);
-      throw e;
-    }
-  }
-
-  private Entry acquireBytes(
-      Content content, InputFiles input, boolean alone, Downloads downloads, Transfer transfer)
-      throws IOException {
     Entry entry = use(content, alone, input);
     try (Turns.Turn _ = turns.take(content, transfer)) {
-      entry = orAnother(entry, input);
+      while (!isListed(entry) || (entry.manifest != null && !entry.isWhole())) {
+        // Mending it would hide the loss from the jobs that use it now.
+        unlist(entry);
+        release(entry);
+        entry = use(content, alone, input);
+      }
       if (entry.manifest == null) {
         fill(entry, input, downloads, transfer);
       }
@@ -124,49 +93,19 @@ public final class InputCache {
     }
   }
 
-  private Entry acquireStubs(Overlay kind, Entry bytes, InputFiles input) throws IOException {
-    Entry stubs = orAnother(use(bytes.key.content(), true, input), input);
-    try {
-      if (stubs.manifest == null) {
-        makeRoom(stubs);
-        Files.createDirectory(stubs.folder);
-        bytes.copyTo(
-            stubs.path(), (file, stub) -> kind.writeStub(stubs.folder, stub, Files.size(file)));
-        stubs.seal();
-      }
-      return stubs;
-    } catch (IOException | RuntimeException e) {
-      release(stubs);
-      throw e;
-    }
-  }
-
-  /** Replaces one that has lost files. Mending it would hide the loss from the jobs that use it. */
-  private Entry orAnother(Entry first, InputFiles input) {
-    Entry entry = first;
-    while (!isListed(entry) || (entry.manifest != null && !entry.isWhole())) {
-      unlist(entry);
-      release(entry);
-      entry = use(first.key.content(), first.key.copy() > 0, input);
-    }
-    return entry;
-  }
-
-  Namespaces.ReadOnly mount(Held input, Path place) {
-    var stubs =
-        input.stubs() == null ? null : new Overlay.Stubs(requireNonNull(overlay), input.dated());
-    return new Namespaces.ReadOnly(input.bytes().path(), stubs, place);
-  }
-
   private void fill(Entry entry, InputFiles input, Downloads downloads, Transfer transfer)
       throws IOException {
     Entry twin = useFilledCopy(entry.key.content());
     try {
-      makeRoom(entry);
+      evict(space.forInputs());
+      requireRoom(entry);
+      Files.createDirectory(entry.folder, PosixFilePermissions.asFileAttribute(OURS_ALONE));
       if (twin != null && twin.isWhole()) {
-        twin.copyTo(Files.createDirectory(entry.folder).resolve(CONTENT));
+        twin.copyTo(entry.path(), user);
+        twin.finishCopy(entry.path(), user);
       } else {
         input.download(downloads, entry.folder, CONTENT, transfer);
+        entry.protectFiles(user);
       }
       entry.seal();
     } finally {
@@ -176,17 +115,8 @@ public final class InputCache {
     }
   }
 
-  /** Gives each file of a copy the time that follows from its `written_ns`. */
-  static void date(Path copy, InputFiles input, LongUnaryOperator times) throws IOException {
-    for (StoredFile file : input.files()) {
-      Path path = input.isFolder() ? copy.resolve(file.getPath()) : copy;
-      FileTimes.restore(path, times.applyAsLong(file.getWrittenNs()));
-    }
-  }
-
   /** A fetch that cannot end would only fill the disk under the other jobs. */
-  private void makeRoom(Entry entry) throws IOException {
-    evict(space.forInputs());
+  private void requireRoom(Entry entry) throws IOException {
     Path place = entry.folder.resolveSibling("");
     if (Disk.of(place, true).freeBytes() < entry.size) {
       dropUnused();
@@ -196,15 +126,7 @@ public final class InputCache {
     }
   }
 
-  /** The bytes go last, so that they count as the newest. */
-  void release(Held input) {
-    if (input.stubs() != null) {
-      release(input.stubs());
-    }
-    release(input.bytes());
-  }
-
-  private void release(Entry entry) {
+  void release(Entry entry) {
     if (leave(entry)) {
       entry.remove();
     }
@@ -249,7 +171,7 @@ public final class InputCache {
 
   private synchronized @Nullable Entry useFilledCopy(Content content) {
     for (Entry entry : entries.values()) {
-      if (entry.key.content().equals(content) && entry.manifest != null && !isStubs(entry.key)) {
+      if (entry.key.content().equals(content) && entry.manifest != null) {
         entry.users++;
         return entry;
       }
@@ -258,16 +180,10 @@ public final class InputCache {
   }
 
   private synchronized Entry use(Content content, boolean alone, InputFiles input) {
-    Key key = new Key(content, alone ? 1 : 0);
+    Key key = alone ? freeCopyOf(content) : new Key(content, 0);
     Entry entry = entries.get(key);
-    while (alone && entry != null && entry.users > 0) {
-      key = new Key(content, key.copy() + 1);
-      entry = entries.get(key);
-    }
     if (entry == null) {
-      long size = isStubs(key) ? STUB_BYTES * input.files().size() : roomFor(input);
-      List<StoredFile> files = isStubs(key) ? List.of() : input.files();
-      entry = new Entry(key, workspace.newPath("in"), Math.max(LEAST_BYTES, size), files);
+      entry = new Entry(key, workspace.newPath("in"), Math.max(LEAST_BYTES, roomFor(input)), input);
       entries.put(key, entry);
       space.inputBytes.addAndGet(entry.size);
     }
@@ -275,8 +191,12 @@ public final class InputCache {
     return entry;
   }
 
-  private boolean isStubs(Key key) {
-    return overlay != null && key.copy() > 0;
+  private synchronized Key freeCopyOf(Content content) {
+    return entries.values().stream()
+        .filter(it -> it.users == 0 && it.key.copy() > 0 && it.key.content().equals(content))
+        .map(it -> it.key)
+        .findAny()
+        .orElseGet(() -> new Key(content, ++copies));
   }
 
   /** Returns whether its folder is now to be removed. */
@@ -306,12 +226,12 @@ public final class InputCache {
     private int users;
     private volatile @Nullable Manifest manifest;
 
-    private Entry(Key key, Path folder, long size, List<StoredFile> files) {
+    private Entry(Key key, Path folder, long size, InputFiles input) {
       this.key = key;
       this.folder = folder;
       this.size = size;
-      this.files =
-          files.stream()
+      files =
+          input.files().stream()
               .map(it -> CopiedReports.Given.of(it.getSha256(), it.getBytes(), it.getWrittenNs()))
               .toList();
     }
@@ -338,24 +258,29 @@ public final class InputCache {
       return made != null && made.isWhole();
     }
 
-    private void seal() throws IOException {
-      Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
+    /**
+     * Tools such as git distrust another user's files. Jobs reach these only by read-only mounts.
+     */
+    private void protectFiles(JobUser user) throws IOException {
       try (Stream<Path> tree = Files.walk(path())) {
         for (Path path : (Iterable<Path>) tree::iterator) {
           String mode = Files.isExecutable(path) ? "r-xr-xr-x" : "r--r--r--";
           Files.setPosixFilePermissions(path, PosixFilePermissions.fromString(mode));
+          user.give(path);
         }
       }
+    }
+
+    private void seal() throws IOException {
       Spawner.awaitStarts();
       manifest = Manifest.of(folder);
     }
 
-    /** Also for a job that cannot be given a read-only mount, and could spoil it for all. */
-    void copyTo(Path target) throws IOException {
-      copyTo(target, Files::copy);
-    }
-
-    private void copyTo(Path target, FileCopier copier) throws IOException {
+    /**
+     * Also for a job that cannot be given a read-only mount, and could spoil it for all. A folder
+     * must be writable to be moved, so the top one is left to {@link #finishCopy}.
+     */
+    void copyTo(Path target, JobUser user) throws IOException {
       List<Path> paths;
       try (Stream<Path> tree = Files.walk(path())) {
         paths = tree.toList();
@@ -365,15 +290,22 @@ public final class InputCache {
         if (Files.isDirectory(path)) {
           Files.createDirectory(copy);
         } else {
-          copier.copy(path, copy);
+          Files.copy(path, copy);
         }
       }
-      // A folder must be writable to be moved, so the top one's mode is left to its mover.
-      for (Path path : paths.subList(isFolder() ? 1 : 0, paths.size())) {
-        Files.setPosixFilePermissions(
-            target.resolve(path().relativize(path)), Files.getPosixFilePermissions(path));
+      for (Path path : paths.subList(1, paths.size())) {
+        protect(path, target.resolve(path().relativize(path)), user);
       }
       Spawner.awaitStarts();
+    }
+
+    void finishCopy(Path target, JobUser user) throws IOException {
+      protect(path(), target, user);
+    }
+
+    private static void protect(Path original, Path copy, JobUser user) throws IOException {
+      Files.setPosixFilePermissions(copy, Files.getPosixFilePermissions(original));
+      user.give(copy);
     }
 
     private void remove() {

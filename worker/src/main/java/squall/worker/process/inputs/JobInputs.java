@@ -10,7 +10,9 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,11 +25,12 @@ import org.jspecify.annotations.Nullable;
 import squall.api.Cause;
 import squall.api.FileTimes;
 import squall.api.FileTrees;
+import squall.api.FolderTimes;
 import squall.api.ImageName;
 import squall.api.Input;
+import squall.api.JobSpec;
 import squall.api.Lease;
 import squall.api.Outcome;
-import squall.api.StoredFile;
 import squall.client.files.CutOffException;
 import squall.client.files.DamagedObjectException;
 import squall.client.files.Downloads;
@@ -37,7 +40,6 @@ import squall.client.files.LocalFile;
 import squall.client.files.Transfer;
 import squall.worker.AttemptResult;
 import squall.worker.Trouble;
-import squall.worker.files.OutputFiles;
 import squall.worker.files.Transfers;
 import squall.worker.linux.Disk;
 import squall.worker.linux.Namespaces;
@@ -54,9 +56,9 @@ import squall.worker.process.outputs.Output;
 
 /**
  * What one attempt needs from the store before it can start: its inputs, and a large checkpoint. A
- * confined job gets read-only mounts of the cache, and any other gets copies. Either way its files
- * have {@link GivenTimes}, which no other job sees. Lives on the event loop, except where a method
- * says otherwise.
+ * confined job gets read-only mounts of copies in the cache, and any other gets new copies. Either
+ * way its files have {@link GivenTimes}, which no other job sees. Lives on the event loop, except
+ * where a method says otherwise.
  */
 public final class JobInputs {
   private static final String CHECKPOINT = "checkpoint";
@@ -66,21 +68,25 @@ public final class JobInputs {
    */
   private static final long NO_ROOM_MS = 2_000;
 
+  private static final long NOTED_WAIT_MS = 10_000;
+
   private final RunnerContext context;
   private final Lease lease;
   private final Output output;
   private final boolean mounts;
 
-  /** The inputs that are to be dated, by where they lie. It is guarded like {@link #entries}. */
-  private final Map<Path, InputFiles> toDate = new LinkedHashMap<>();
+  /** The `written_ns` of its inputs' files and folders. It is guarded like {@link #entries}. */
+  private final Map<Path, Long> toDate = new HashMap<>();
+
+  private GivenTimes.Rule rule = _ -> LongUnaryOperator.identity();
 
   private volatile @Nullable LongUnaryOperator dating;
   private volatile long datedAtNs;
 
   /** By name. Only the transfer's thread touches it, until that has ended. */
-  private final Map<String, InputCache.Held> entries = new LinkedHashMap<>();
+  private final Map<String, InputCache.Entry> entries = new LinkedHashMap<>();
 
-  private final Map<Object, OutputFiles.Mounted> mounted = new ConcurrentHashMap<>();
+  private final Map<Object, Path> mounted = new ConcurrentHashMap<>();
 
   /** Holds the checkpoint and the copies until the job has a folder. */
   private @Nullable Path staging;
@@ -129,14 +135,26 @@ public final class JobInputs {
 
   /** Just before the job's start. Runs one of the callbacks, unless it is closed first. */
   public void date(squall.api.Files shipped, Runnable onReady, Consumer<AttemptResult> onFailed) {
-    long files =
-        shipped.getFilesCount() + toDate.values().stream().mapToLong(it -> it.files().size()).sum();
-    if (files == 0) {
+    if (toDate.isEmpty() && shipped.getFilesCount() + shipped.getFoldersCount() == 0) {
       onReady.run();
       return;
     }
-    Runnable then = toDate.isEmpty() ? onReady : () -> dateInputs(shipped, onReady, onFailed);
-    unlessClosedIn(GivenTimes.waitMs(files), then);
+    JobSpec spec = lease.getSpec();
+    boolean mayFindABuild =
+        !spec.getCwd().isEmpty() || !spec.getSetupScript().isEmpty() || !spec.getImage().isEmpty();
+    var times =
+        new GivenTimes(
+            LongStream.concat(toDate.values().stream().mapToLong(ns -> ns), GivenTimes.of(shipped)),
+            GivenTimes.Spacing.of(mayFindABuild),
+            context.workspace().keepsWholeSeconds());
+    rule = times::endingAt;
+    long waitMs = times.waitMs();
+    if (waitMs >= NOTED_WAIT_MS) {
+      output.note(
+          "the worker's disk keeps times in whole seconds, so dating the job's files takes %d s."
+              .formatted(waitMs / 1_000));
+    }
+    unlessClosedIn(waitMs, toDate.isEmpty() ? onReady : () -> dateInputs(onReady, onFailed));
   }
 
   private void unlessClosedIn(long delayMs, Runnable task) {
@@ -151,24 +169,23 @@ public final class JobInputs {
             });
   }
 
-  private void dateInputs(
-      squall.api.Files shipped, Runnable onReady, Consumer<AttemptResult> onFailed) {
+  private void dateInputs(Runnable onReady, Consumer<AttemptResult> onFailed) {
     Path clock = requireNonNull(staging).resolve("clock");
     MachineHealth.Before before = context.health().before(lease.getJobId());
     transfer =
         context
             .transfers()
             .download(
-                _ -> dateAll(shipped, clock),
+                _ -> dateAll(clock),
                 _ -> onEnd(onReady),
                 e -> onEnd(() -> onFailed.accept(failure(e, before))));
   }
 
-  private boolean dateAll(squall.api.Files shipped, Path clock) throws IOException {
+  private boolean dateAll(Path clock) throws IOException {
     long startNs = FileTimes.toNs(Files.getLastModifiedTime(Files.createFile(clock)));
-    LongUnaryOperator times = GivenTimes.dating(written(shipped), startNs);
-    for (var input : toDate.entrySet()) {
-      InputCache.date(input.getKey(), input.getValue(), times);
+    LongUnaryOperator times = rule.forFolderMadeAt(startNs);
+    for (var path : toDate.entrySet()) {
+      FileTimes.restore(path.getKey(), times.applyAsLong(path.getValue()));
     }
     toDate.clear();
     datedAtNs = startNs;
@@ -176,18 +193,10 @@ public final class JobInputs {
     return true;
   }
 
-  private LongStream written(squall.api.Files shipped) {
-    return LongStream.concat(
-        toDate.values().stream()
-            .flatMap(it -> it.files().stream())
-            .mapToLong(StoredFile::getWrittenNs),
-        GivenTimes.of(shipped.getFilesList()));
-  }
-
   /** For the job's shipped files, which must keep their order among its inputs. */
-  public GivenTimes.Rule datingOf(squall.api.Files shipped) {
+  public GivenTimes.Rule dating() {
     LongUnaryOperator ofAll = dating;
-    return startNs -> ofAll != null ? ofAll : GivenTimes.dating(written(shipped), startNs);
+    return ofAll != null ? _ -> ofAll : rule;
   }
 
   /**
@@ -233,18 +242,18 @@ public final class JobInputs {
 
   /** Where an input lies in the cache. */
   public Path cached(String name) {
-    return requireNonNull(entries.get(name)).bytes().path();
+    return requireNonNull(entries.get(name)).path();
   }
 
   public Map<String, String> digests() {
     Map<String, String> digests = new TreeMap<>();
-    entries.forEach((name, held) -> digests.put(name, held.bytes().digest()));
+    entries.forEach((name, entry) -> digests.put(name, entry.digest()));
     return digests;
   }
 
   /** Once they are fetched, for any thread. */
   public Iterable<CopiedReports.Given> files() {
-    return Iterables.concat(Iterables.transform(entries.values(), it -> it.bytes().files()));
+    return Iterables.concat(Iterables.transform(entries.values(), InputCache.Entry::files));
   }
 
   /** Puts all of it in a new job's folder. */
@@ -259,21 +268,19 @@ public final class JobInputs {
         continue;
       }
       Path place = makeWayFor(folder.work(), input.getKey(), user);
-      InputCache.Entry entry = input.getValue().bytes();
+      InputCache.Entry entry = input.getValue();
       if (staging != null && !mounts) {
         Files.move(staging.resolve(String.valueOf(number++)), place);
-        Files.setPosixFilePermissions(place, Files.getPosixFilePermissions(entry.path()));
+        entry.finishCopy(place, user);
       } else {
         Path point = entry.isFolder() ? Files.createDirectory(place) : Files.createFile(place);
-        mounted.put(
-            Files.readAttributes(point, BasicFileAttributes.class).fileKey(),
-            new OutputFiles.Mounted(entry.path(), input.getValue().dated()));
+        mounted.put(Files.readAttributes(point, BasicFileAttributes.class).fileKey(), entry.path());
       }
     }
   }
 
   /** The cached inputs, by the file keys of what they are mounted on. For any thread. */
-  public Map<Object, OutputFiles.Mounted> mounted() {
+  public Map<Object, Path> mounted() {
     return mounted;
   }
 
@@ -283,7 +290,7 @@ public final class JobInputs {
     for (var input : entries.entrySet()) {
       Path place = folder.work().resolve(input.getKey()).normalize();
       if (mounts && Files.exists(place) && place.toRealPath().equals(place)) {
-        all.add(context.inputs().mount(input.getValue(), place));
+        all.add(new Namespaces.ReadOnly(input.getValue().path(), place));
       }
     }
     return all;
@@ -294,7 +301,7 @@ public final class JobInputs {
     if (entries.isEmpty() || !mounts) {
       isWhole.accept(true);
     } else {
-      List<InputCache.Held> used = List.copyOf(entries.values());
+      List<InputCache.Entry> used = List.copyOf(entries.values());
       context.supervisor().inspect(() -> used.stream().allMatch(it -> it.isWhole()), isWhole);
     }
   }
@@ -320,7 +327,7 @@ public final class JobInputs {
   }
 
   private boolean download(Path folder, Transfer running) throws IOException {
-    Files.createDirectory(folder);
+    Files.createDirectory(folder, PosixFilePermissions.asFileAttribute(InputCache.OURS_ALONE));
     Downloads downloads = context.transfers().downloads(lease);
     for (Input input : lease.getSpec().getInputsList()) {
       fetching = "its input " + input.getName();
@@ -328,15 +335,15 @@ public final class JobInputs {
       neededBytes += InputCache.roomFor(files) * (mounts ? 1 : 2);
       boolean isDated = !ImageName.isArchive(lease.getSpec().getImage(), input.getName());
       String queue = lease.getSpec().getQueue();
-      InputCache.Held held =
+      InputCache.Entry entry =
           context.inputs().acquire(queue, files, isDated && mounts, downloads, running);
-      entries.put(input.getName(), held);
-      Path place = mounts ? held.dated() : folder.resolve(String.valueOf(entries.size() - 1));
+      entries.put(input.getName(), entry);
+      Path place = mounts ? entry.path() : folder.resolve(String.valueOf(entries.size() - 1));
       if (!mounts) {
-        held.bytes().copyTo(place);
+        entry.copyTo(place, context.settings().user());
       }
       if (isDated) {
-        toDate.put(place, files);
+        noteTimes(place, files);
       }
     }
     if (lease.getCheckpoint().hasObject()) {
@@ -347,6 +354,16 @@ public final class JobInputs {
       Spawner.awaitStarts();
     }
     return true;
+  }
+
+  private void noteTimes(Path place, InputFiles input) {
+    if (!input.isFolder()) {
+      toDate.put(place, input.files().getFirst().getWrittenNs());
+      return;
+    }
+    toDate.put(place, 0L);
+    input.files().forEach(it -> toDate.put(place.resolve(it.getPath()), it.getWrittenNs()));
+    FolderTimes.of(input.files()).forEach((path, ns) -> toDate.put(place.resolve(path), ns));
   }
 
   private void release(Path folder) {

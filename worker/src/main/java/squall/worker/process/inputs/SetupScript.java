@@ -26,8 +26,11 @@ public record SetupScript(
   @Override
   public void layOut(Path folder, Path tmp) throws IOException {
     JobUser user = machine.settings().user();
-    ShippedFileCache.layOut(
-        files, folder, user, ns -> GivenTimes.dating(GivenTimes.of(files.getFilesList()), ns));
+    var spacing = GivenTimes.Spacing.of(image != null);
+    var given =
+        new GivenTimes(GivenTimes.of(files), spacing, machine.workspace().keepsWholeSeconds());
+    var times = ShippedFileCache.layOut(files, folder, user, given::endingAt);
+    ShippedFileCache.dateFolders(files, folder, times);
     user.giveAlone(folder);
     user.giveAlone(java.nio.file.Files.createDirectories(tmp));
   }

@@ -14,11 +14,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import squall.api.File;
 import squall.api.FileTimes;
 import squall.api.Files;
+import squall.api.FolderTimes;
 import squall.api.Lease;
 import squall.api.ShippedPaths;
 import squall.worker.linux.EventLoop;
@@ -72,28 +74,38 @@ public final class ShippedFileCache {
     return () -> waiters.remove(waiter);
   }
 
-  /** Makes a folder that holds the files. */
-  public static void layOut(Files files, Path folder, JobUser user, GivenTimes.Rule dating)
-      throws IOException {
+  /** Makes a folder that holds the files. Returns what {@link #dateFolders} needs. */
+  public static LongUnaryOperator layOut(
+      Files files, Path folder, JobUser user, GivenTimes.Rule dating) throws IOException {
     java.nio.file.Files.createDirectory(folder);
     requireSoundPaths(files, folder);
     for (String empty : files.getFoldersList()) {
       java.nio.file.Files.createDirectories(folder.resolve(empty).normalize());
     }
-    if (files.getFilesCount() > 0) {
-      long startNs = FileTimes.toNs(java.nio.file.Files.getLastModifiedTime(folder));
-      var times = dating.forFolderMadeAt(startNs);
-      for (File file : files.getFilesList()) {
-        write(file, folder);
-        FileTimes.restore(
-            folder.resolve(file.getPath()).normalize(), times.applyAsLong(file.getWrittenNs()));
-      }
+    long startNs = FileTimes.toNs(java.nio.file.Files.getLastModifiedTime(folder));
+    var times = dating.forFolderMadeAt(startNs);
+    for (File file : files.getFilesList()) {
+      write(file, folder);
+      FileTimes.restore(
+          folder.resolve(file.getPath()).normalize(), times.applyAsLong(file.getWrittenNs()));
     }
     if (user instanceof JobUser.Other) {
       try (Stream<Path> paths = java.nio.file.Files.walk(folder)) {
         for (Path path : paths.toList().reversed()) {
           user.give(path);
         }
+      }
+    }
+    return times;
+  }
+
+  /** Comes once nothing more is put into them. */
+  public static void dateFolders(Files files, Path folder, LongUnaryOperator times)
+      throws IOException {
+    for (var time : FolderTimes.of(files).entrySet()) {
+      Path path = folder.resolve(time.getKey()).normalize();
+      if (path.startsWith(folder)) {
+        FileTimes.restore(path, times.applyAsLong(time.getValue()));
       }
     }
   }

@@ -146,7 +146,7 @@ public final class JobOutputs {
       }
       List<LocalFile> tree = found.tree();
       if (!tree.isEmpty()) {
-        result.setFiles(uploads.files(tree, running));
+        result.setFiles(uploads.files(tree, found.folderTimes(tree), running));
       }
     } catch (OutputFiles.Unfit | LocalFile.Changed | AccessDeniedException e) {
       problems.add("its outputs were not stored: " + StoreNotes.reason(e) + ".");
