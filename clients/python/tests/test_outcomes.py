@@ -30,6 +30,7 @@ class OutcomesTest(unittest.TestCase):
             return 503 if len(seen) % 2 else 200, {"message": "No leader."}
 
         paths = ["jobs", "sweeps", "reruns", "actions", "fleet", "queues", "pools", "tokens/revoke"]
+        paths += ["jobs/j1/exec", "cluster/home"]
         with scripted(fails_once) as url, Client(url, "token") as client:
             for path in paths:
                 client.call(f"/v1/{path}", {})
@@ -77,7 +78,7 @@ class OutcomesTest(unittest.TestCase):
             self.assertEqual(1, len(list(client.results("s1"))))
 
     def test_a_refusal_after_a_lost_answer_is_an_unknown_outcome(self) -> None:
-        for status in (409, 401):
+        for status in (400, 401, 403, 404, 409):
             with (
                 scripted(in_turn(503, status)) as url,
                 Client(url, "token") as client,
@@ -87,11 +88,51 @@ class OutcomesTest(unittest.TestCase):
             ):
                 client.call("/v1/actions", DELETE)
 
-    def test_a_refusal_that_every_attempt_would_get_stands(self) -> None:
-        with scripted(in_turn(503, 400, 503, 404, 409)) as url, Client(url, "token") as client:
+    def test_a_refusal_of_the_only_attempt_stands(self) -> None:
+        with scripted(in_turn(400, 404, 409)) as url, Client(url, "token") as client:
             for error in (squall.InvalidError, squall.NotFoundError, squall.ConflictError):
                 with self.assertRaises(error):
                     client.call("/v1/actions", DELETE)
+
+    def test_a_lost_copy_of_a_refused_batch_makes_no_job_twice(self) -> None:
+        self.assertEqual(self.submit_with_a_lost_copy(arrives_early=True), "a bad b c d")
+        self.assertEqual(self.submit_with_a_lost_copy(arrives_early=False), "a InvalidError b c d")
+
+    def submit_with_a_lost_copy(self, arrives_early: bool) -> str:
+        """The copy arrives once its bad job has become sound: before the next call, or last."""
+        saved: dict[str, list[str]] = {}
+        lost: dict[str, list[str]] = {}
+        ahead, batched = threading.Semaphore(0), threading.Event()
+
+        def answer(_path: str, request: Json) -> tuple[int, Json]:
+            key, jobs = request["key"], [job["name"] for job in request["jobs"]]
+            if jobs == ["ahead"]:
+                ahead.release()
+                batched.wait(60)
+                return 200, {"ids": jobs}
+            if "bad" in jobs and not lost:
+                lost[key] = jobs
+                return 503, {"message": "No answer."}
+            if "bad" in jobs and key not in saved:
+                saved.update(lost if arrives_early else {})
+                return 400, {"message": "No such webhook."}
+            is_its_key = saved.setdefault(key, jobs) == jobs
+            return (200, {"ids": jobs}) if is_its_key else (409, {"message": "Used."})
+
+        with (
+            mock.patch("squall._batcher._CALLS_FOR_A_QUEUE", 1),
+            scripted(answer) as url,
+            Client(url, "token") as client,
+        ):
+            client.submit_async(JobSpec(["true"], name="ahead"))
+            ahead.acquire()
+            names = ("a", "bad", "b", "c", "d")
+            ids = [client.submit_async(JobSpec(["true"], name=name)) for name in names]
+            batched.set()
+            told = [type(it.exception()).__name__ if it.exception() else it.result() for it in ids]
+        jobs = itertools.chain.from_iterable((lost | saved).values())
+        self.assertCountEqual(jobs, [it for it in told if it != "InvalidError"])
+        return " ".join(told)
 
     def test_nothing_to_rerun_does_not_hold_for_an_attempt_that_comes_later(self) -> None:
         with scripted(in_turn(503, 400, 400)) as url, Client(url, "token") as client:

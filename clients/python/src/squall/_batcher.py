@@ -7,8 +7,8 @@ from collections.abc import Callable
 from concurrent.futures import Future
 from typing import NamedTuple, TypeVar
 
-from . import _forks
-from .errors import DeniedError, InvalidError, NotFoundError
+from . import _forks, _keys
+from .errors import ConflictError, DeniedError, InvalidError, NotFoundError, UnavailableError
 
 _CALLS_AT_ONCE = 32
 _CALLS_FOR_A_QUEUE = 4
@@ -38,7 +38,8 @@ class Batcher:
     Servers refuse by queue, so a call has the jobs of one queue, and queues take turns.
     """
 
-    def __init__(self, send: Callable[[list[bytes]], list[str]]) -> None:
+    def __init__(self, send: Callable[[list[bytes], str], list[str]]) -> None:
+        """`send` submits jobs under a key."""
         self._send = send
         self.forget_parent()
         _forks.watch(self)
@@ -129,19 +130,63 @@ class Batcher:
         return batch
 
     def _deliver(self, batch: list[_Waiting]) -> None:
+        """One bad job must not fail those that it travelled with."""
+        key = _keys.draw()
+        failure = self._save(batch, key)
+        if failure is None:
+            return
+        if len(batch) == 1 or not _blames_one_job(failure):
+            _fail(batch, failure)
+        elif not isinstance(failure, UnavailableError):
+            for half in _halves(batch):
+                self._deliver(half)
+        elif not (saved := set(self._save_a_part(batch, key))):
+            _fail(batch, failure)
+        elif rest := [waiting for waiting in batch if waiting not in saved]:
+            self._deliver(rest)
+
+    def _save_a_part(self, batch: list[_Waiting], key: str) -> list[_Waiting]:
+        """For a batch that was refused, while another copy of it may yet be saved.
+
+        Its parts go one by one under its own key, which only one request can have. Returns the jobs
+        of that one, or none if it stays unknown.
+        """
+        untried, maybe_saved = deque(_halves(batch)), [batch]
+        while untried:
+            part = untried.popleft()
+            if (failure := self._save(part, key)) is None:
+                return part
+            if isinstance(failure, UnavailableError):
+                maybe_saved.append(part)
+            if isinstance(_keys.refusal_in(failure), ConflictError):
+                return next((it for it in maybe_saved if self._save(it, key) is None), [])
+            if not _blames_one_job(failure):
+                break
+            untried += _halves(part) if len(part) > 1 else []
+        return []
+
+    def _save(self, batch: list[_Waiting], key: str) -> Exception | None:
+        """Gives the jobs their IDs, or returns why not."""
         try:
-            ids = self._send([waiting.job for waiting in batch])
+            ids = self._send([waiting.job for waiting in batch], key)
         except Exception as error:
-            if len(batch) > 1 and isinstance(error, InvalidError | DeniedError | NotFoundError):
-                # Nothing was saved, and one bad job must not fail those that it travelled with.
-                self._deliver(batch[: len(batch) // 2])
-                self._deliver(batch[len(batch) // 2 :])
-            else:
-                for waiting in batch:
-                    outlast_callbacks(waiting.future.set_exception, error)
-        else:
-            for waiting, job_id in zip(batch, ids, strict=True):
-                outlast_callbacks(waiting.future.set_result, job_id)
+            return error
+        for waiting, job_id in zip(batch, ids, strict=True):
+            outlast_callbacks(waiting.future.set_result, job_id)
+        return None
+
+
+def _halves(batch: list[_Waiting]) -> list[list[_Waiting]]:
+    return [batch[: len(batch) // 2], batch[len(batch) // 2 :]]
+
+
+def _blames_one_job(failure: Exception) -> bool:
+    return isinstance(_keys.refusal_in(failure), InvalidError | DeniedError | NotFoundError)
+
+
+def _fail(batch: list[_Waiting], failure: Exception) -> None:
+    for waiting in batch:
+        outlast_callbacks(waiting.future.set_exception, failure)
 
 
 def outlast_callbacks(settle: Callable[[_Outcome], None], outcome: _Outcome) -> None:

@@ -212,7 +212,7 @@ class _Call:
             self.token_was_refused |= failure.status == HTTPStatus.UNAUTHORIZED
             verdict = _FINAL.get(failure.status, errors.SquallError)(failure.message)
             is_post = self._request.body is not None
-            if _keys.holds_for_every_attempt(self._request.path, is_post, failure.status):
+            if _keys.holds_for_every_attempt(self._request.path, is_post):
                 raise verdict
             return verdict
         self._may_be_saved |= isinstance(failure, Refusal) or failure.sent

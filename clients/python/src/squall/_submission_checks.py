@@ -4,7 +4,7 @@ import contextlib
 import functools
 from collections.abc import Callable, Iterator, Sequence
 
-from . import _text_files, errors
+from . import _keys, _text_files, errors
 from ._inputs import Inputs
 from ._json import Json, present
 
@@ -44,10 +44,11 @@ class SubmissionChecks:
         if self._has_own_key:
             try:
                 self._call(path, request)
-            except errors.ConflictError:
-                return True
-            except errors.InvalidError:
-                pass
+            except errors.SquallError as error:
+                refusal = _keys.refusal_in(error)
+                if not isinstance(refusal, errors.ConflictError | errors.InvalidError):
+                    raise
+                return isinstance(refusal, errors.ConflictError)
         return False
 
     def check_inputs(self, job: Json, inputs: Inputs, as_is: Sequence[str]) -> None:

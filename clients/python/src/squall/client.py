@@ -92,7 +92,7 @@ class Client:
         self._progress = progress
         settings = _settings.resolve(servers, token, ca_file, cluster)
         self._cluster = Cluster(settings, give_up_after_s)
-        self._batcher = Batcher(lambda jobs: self._submit(jobs, _submission(None, ())))
+        self._batcher = Batcher(lambda jobs, key: self._submit(jobs, _submission(key, ())))
 
     def __enter__(self) -> "Client":
         return self
@@ -267,7 +267,7 @@ class Client:
 
     def _visit(self, job_id: str, kind: str, request: Json) -> Visit:
         post = functools.partial(self._post, patience_s=_BULK_S)
-        begun = post(f"/v1/jobs/{_in_path(job_id)}/{kind}", request | {"key": _keys.draw()})
+        begun = post(f"/v1/jobs/{_in_path(job_id)}/{kind}", request)
         return Visit(post, begun["visit"])
 
     def outputs(self, job: Job) -> list[StoredFile]:

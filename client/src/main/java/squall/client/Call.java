@@ -240,7 +240,7 @@ final class Call<Q, R> {
 
   /** Starts no more attempts, and gives those that were sent a while to succeed or be refused. */
   private void onVerdict(SquallException failure) {
-    if (Failures.holdsForEveryAttempt(method, failure)) {
+    if (Failures.holdsForEveryAttempt(method)) {
       fail(failure);
       return;
     }

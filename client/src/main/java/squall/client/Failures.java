@@ -11,19 +11,18 @@ import squall.api.Methods;
 
 /** Puts gRPC's failures into words for the user. */
 final class Failures {
-  private static final Set<String> VISITS = Set.of("OpenFile", "ReadVisit", "WriteVisit");
-  private static final Set<String> ADMINS_READS = Set.of("ListTokens", "Backup");
-  private static final Set<String> ON_JOBS = Set.of("Act", "CancelJob", "Rerun");
-  private static final Set<String> CONFLICT_ONLY_BY_KEY =
+  /** Besides the reads that any user may make. */
+  private static final Set<String> CHANGE_NOTHING =
       Set.of(
-          "Submit",
-          "SubmitSweep",
-          "Rerun",
-          "SetFleet",
-          "SetQueue",
-          "SetPool",
-          "SetTeam",
-          "RemoveTeam");
+          "OpenFile",
+          "ReadVisit",
+          "WriteVisit",
+          "ListTokens",
+          "Backup",
+          "ListWebhooks",
+          "GetSso",
+          "CheckScripts",
+          "ResolveInput");
 
   private Failures() {}
 
@@ -74,22 +73,20 @@ final class Failures {
   }
 
   /**
-   * Whether a refusal shows that no other attempt at the call changes anything either. Bad input
-   * and missing rights are refused at any time, and a job that is gone does not return. But a rerun
-   * that finds nothing to do may find something later.
+   * Whether a refusal shows that no other attempt at the call changes anything either. No code says
+   * so of a change: input that is bad now, such as an unknown webhook, may be sound a moment later.
    */
-  static boolean holdsForEveryAttempt(MethodDescriptor<?, ?> method, SquallException refusal) {
-    String name = String.valueOf(method.getBareMethodName());
+  static boolean holdsForEveryAttempt(MethodDescriptor<?, ?> method) {
     return Methods.isRead(method)
-        || ADMINS_READS.contains(name)
-        || VISITS.contains(name)
-        || switch (refusal.code()) {
-          case PERMISSION_DENIED -> true;
-          case INVALID_ARGUMENT -> !name.equals("Rerun");
-          case NOT_FOUND -> ON_JOBS.contains(name);
-          case FAILED_PRECONDITION -> CONFLICT_ONLY_BY_KEY.contains(name);
-          default -> false;
-        };
+        || CHANGE_NOTHING.contains(String.valueOf(method.getBareMethodName()));
+  }
+
+  /** What a server said, also if that has left the call {@link #inDoubt}. */
+  static SquallException refusalIn(SquallException failure) {
+    return failure.code() == Status.Code.UNAVAILABLE
+            && failure.getCause() instanceof SquallException refusal
+        ? refusal
+        : failure;
   }
 
   private static boolean isVerdict(Status.Code code) {

@@ -42,7 +42,11 @@ public final class Keys {
     return "k" + Base64.getUrlEncoder().encodeToString(bits);
   }
 
-  /** Whether a submission has it. One with no jobs is always refused, and first for its key. */
+  /**
+   * Whether a submission has it. One with no jobs is always refused, and first for its key.
+   *
+   * @throws SquallException if the servers cannot tell now
+   */
   public static boolean isUsed(SquallClient client, String key) {
     SubmitRequest empty = SubmitRequest.newBuilder().setKey(key).build();
     return isRefusedForItsKey(() -> client.call(JobsGrpc.getSubmitMethod(), empty));
@@ -61,7 +65,11 @@ public final class Keys {
     try {
       call.run();
       return false;
-    } catch (SquallException refusal) {
+    } catch (SquallException failure) {
+      SquallException refusal = Failures.refusalIn(failure);
+      if (refusal.isTemporary()) {
+        throw failure;
+      }
       return UsedKeys.firstId(String.valueOf(refusal.getMessage())).isPresent();
     }
   }

@@ -1,13 +1,18 @@
 package squall.client;
 
+import com.google.common.collect.Lists;
 import io.grpc.Status;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import squall.api.JobSpec;
 import squall.api.JobsGrpc;
 import squall.api.SubmitReply;
@@ -73,7 +78,17 @@ final class SubmitBatcher {
   }
 
   private void send(List<Entry> entries) {
-    SubmitRequest.Builder request = SubmitRequest.newBuilder();
+    String key = Keys.random();
+    send(
+        entries, key, reply -> onSaved(entries, reply), failure -> onFailed(entries, key, failure));
+  }
+
+  private void send(
+      List<Entry> entries,
+      String key,
+      Consumer<SubmitReply> onSaved,
+      Consumer<Throwable> onFailed) {
+    SubmitRequest.Builder request = SubmitRequest.newBuilder().setKey(key);
     entries.forEach(entry -> request.addJobs(entry.job()));
     var unused =
         caller
@@ -81,9 +96,9 @@ final class SubmitBatcher {
             .whenComplete(
                 (reply, failure) -> {
                   if (failure == null) {
-                    onSaved(entries, reply);
+                    onSaved.accept(reply);
                   } else {
-                    onFailed(entries, failure);
+                    onFailed.accept(failure);
                   }
                 });
   }
@@ -95,22 +110,85 @@ final class SubmitBatcher {
     }
   }
 
-  private void onFailed(List<Entry> entries, Throwable failure) {
-    if (entries.size() > 1 && blamesOneJob(failure)) {
-      // Nothing was saved, and the others must not suffer for that one.
-      send(entries.subList(0, entries.size() / 2));
-      send(entries.subList(entries.size() / 2, entries.size()));
-      return;
+  /** The others must not suffer for one bad job. */
+  private void onFailed(List<Entry> entries, String key, Throwable failure) {
+    if (entries.size() == 1 || !blamesOneJob(failure)) {
+      fail(entries, failure);
+    } else if (isInDoubt(failure)) {
+      new Doubt(entries, key, failure).onRefused(entries, failure);
+    } else {
+      halves(entries).forEach(this::send);
     }
+  }
+
+  private void fail(List<Entry> entries, Throwable failure) {
     room.release(entries.size());
     entries.forEach(entry -> entry.id().completeExceptionally(failure));
   }
 
+  private static List<List<Entry>> halves(List<Entry> entries) {
+    return Lists.partition(entries, (entries.size() + 1) / 2);
+  }
+
   private static boolean blamesOneJob(Throwable failure) {
-    return failure instanceof SquallException refusal
-        && switch (refusal.code()) {
-          case INVALID_ARGUMENT, PERMISSION_DENIED, NOT_FOUND -> true;
-          default -> false;
-        };
+    return switch (refusedAs(failure)) {
+      case INVALID_ARGUMENT, PERMISSION_DENIED, NOT_FOUND -> true;
+      default -> false;
+    };
+  }
+
+  private static Status.Code refusedAs(Throwable failure) {
+    return failure instanceof SquallException it
+        ? Failures.refusalIn(it).code()
+        : Status.Code.UNKNOWN;
+  }
+
+  private static boolean isInDoubt(Throwable failure) {
+    return failure instanceof SquallException it && it.code() == Status.Code.UNAVAILABLE;
+  }
+
+  /**
+   * A batch that was refused, while another copy of it may yet be saved. Its parts go one by one
+   * under its own key, which only one request can have. Once that is known, the rest are free.
+   */
+  private final class Doubt {
+    private final List<Entry> batch;
+    private final String key;
+    private final Throwable unknown;
+    private final Deque<List<Entry>> untried = new ArrayDeque<>();
+    private final Deque<List<Entry>> maybeSaved = new ArrayDeque<>();
+    private boolean isKeyTaken;
+
+    Doubt(List<Entry> batch, String key, Throwable unknown) {
+      this.batch = batch;
+      this.key = key;
+      this.unknown = unknown;
+    }
+
+    void onRefused(List<Entry> part, Throwable failure) {
+      boolean isConflict = refusedAs(failure) == Status.Code.FAILED_PRECONDITION;
+      if (!isKeyTaken && isInDoubt(failure)) {
+        maybeSaved.add(part);
+      }
+      isKeyTaken |= isConflict;
+      if (part.size() > 1 && !isKeyTaken) {
+        untried.addAll(halves(part));
+      }
+      List<Entry> next = (isKeyTaken ? maybeSaved : untried).poll();
+      if (next == null || !(isConflict || blamesOneJob(failure))) {
+        fail(batch, unknown);
+      } else {
+        send(next, key, reply -> onKeyWon(next, reply), again -> onRefused(next, again));
+      }
+    }
+
+    private void onKeyWon(List<Entry> part, SubmitReply reply) {
+      Set<Entry> saved = Set.copyOf(part);
+      List<Entry> rest = batch.stream().filter(entry -> !saved.contains(entry)).toList();
+      if (!rest.isEmpty()) {
+        send(rest);
+      }
+      onSaved(part, reply);
+    }
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Iterables;
 import io.grpc.Status;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
@@ -15,13 +16,20 @@ import java.net.Socket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.logging.Logger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.ActReply;
 import squall.api.ActRequest;
 import squall.api.AdminGrpc;
@@ -39,6 +47,7 @@ import squall.api.Selector;
 import squall.api.SetFleetRequest;
 import squall.api.SetPoolRequest;
 import squall.api.SetQueueRequest;
+import squall.api.SubmitReply;
 import squall.api.SubmitRequest;
 
 /** A call is reported as refused only if none of its attempts can take effect. */
@@ -124,14 +133,83 @@ class OutcomesTest {
   }
 
   @Test
-  void badInputAndAnUnknownIdAreRefusedWhateverBecameOfOtherAttempts() {
+  void soIsOneForBadInputOrRightsWhichALaterCopyMayNotGet() {
     first.on(JobsGrpc.getActMethod(), failing(Status.UNAVAILABLE));
     for (Status status :
         List.of(Status.INVALID_ARGUMENT, Status.PERMISSION_DENIED, Status.NOT_FOUND)) {
       second.on(JobsGrpc.getActMethod(), failing(status));
       try (SquallClient client = client(IN_ORDER, first.url(), second.url())) {
+        assertThat(codeOf(() -> act(client))).isEqualTo(Status.Code.UNAVAILABLE);
+      }
+      try (SquallClient client = client(IN_ORDER, second.url())) {
         assertThat(codeOf(() -> act(client))).isEqualTo(status.getCode());
       }
+    }
+  }
+
+  /** The lost copy arrives once its bad job has become sound: before the next call, or last. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLostCopyOfARefusedBatchMakesNoJobTwice(boolean arrivesEarly) {
+    Map<String, List<String>> saved = new ConcurrentHashMap<>();
+    Function<SubmitRequest, List<String>> names =
+        request -> request.getJobsList().stream().map(JobSpec::getName).toList();
+    AtomicReference<SubmitRequest> lost = new AtomicReference<>();
+    Runnable arrive = () -> saved.putIfAbsent(lost.get().getKey(), names.apply(lost.get()));
+    first.on(
+        JobsGrpc.getSubmitMethod(),
+        request -> {
+          List<String> jobs = names.apply(request);
+          if (jobs.contains("bad") && jobs.size() > 1 && lost.compareAndSet(null, request)) {
+            throw Status.UNAVAILABLE.asRuntimeException();
+          }
+          if (jobs.contains("bad") && !saved.containsKey(request.getKey())) {
+            if (arrivesEarly && request.equals(lost.get())) {
+              arrive.run();
+            }
+            throw Status.INVALID_ARGUMENT.asRuntimeException();
+          }
+          if (!saved.computeIfAbsent(request.getKey(), _ -> jobs).equals(jobs)) {
+            throw Status.FAILED_PRECONDITION.asRuntimeException();
+          }
+          return SubmitReply.newBuilder().addAllIds(jobs).build();
+        });
+    try (SquallClient client = client(IN_ORDER, first.url())) {
+      // A batch is what comes within a moment, so a slow host may take several rounds to form one.
+      while (lost.get() == null) {
+        saved.clear();
+        List<CompletableFuture<String>> ids =
+            Stream.of("a", "bad", "b", "c", "d")
+                .map(name -> client.submitAsync(JOB.toBuilder().setName(name).build()))
+                .toList();
+        List<String> told =
+            ids.stream()
+                .map(id -> id.exceptionally(e -> "" + ((SquallException) e).code()).join())
+                .toList();
+        if (lost.get() != null) {
+          arrive.run();
+          assertThat(told)
+              .containsExactly("a", arrivesEarly ? "bad" : "INVALID_ARGUMENT", "b", "c", "d");
+          assertThat(Iterables.concat(saved.values()))
+              .containsExactlyInAnyOrderElementsOf(
+                  told.stream().filter(id -> !id.equals("INVALID_ARGUMENT")).toList());
+        }
+      }
+    }
+  }
+
+  @Test
+  void aKeyIsNotCalledNewWhileTheServersCannotTell() {
+    first.on(
+        JobsGrpc.getSubmitMethod(),
+        _ -> {
+          throw FakeServer.overloaded(120_000);
+        });
+    second.on(JobsGrpc.getSubmitMethod(), failing(Status.INVALID_ARGUMENT));
+    try (SquallClient busy = client(IN_ORDER, first.url());
+        SquallClient sound = client(IN_ORDER, second.url())) {
+      assertThat(codeOf(() -> Keys.isUsed(busy, "k"))).isEqualTo(Status.Code.RESOURCE_EXHAUSTED);
+      assertThat(Keys.isUsed(sound, "k")).isFalse();
     }
   }
 

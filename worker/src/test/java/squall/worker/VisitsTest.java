@@ -77,6 +77,16 @@ final class VisitsTest {
   }
 
   @Test
+  void norDoesOneThatComesHoursLate() {
+    exec("a");
+    time.advance(7_200_000);
+
+    assertThat(exec("a").getRefusal()).isEqualTo(Refusal.REFUSAL_TOO_LATE);
+    assertThat(exec("b").getRefusal()).isEqualTo(Refusal.REFUSAL_UNSPECIFIED);
+    assertThat(commands).hasSize(2);
+  }
+
+  @Test
   void onlyTheLatestPieceIsHeldAndNothingIsReadAhead() {
     exec("a");
 

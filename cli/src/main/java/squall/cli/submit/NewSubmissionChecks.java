@@ -8,7 +8,6 @@ import squall.cli.ConnectionOptions;
 import squall.cli.Terminal;
 import squall.client.Keys;
 import squall.client.SquallClient;
-import squall.client.SquallException;
 
 /**
  * Runs the checks that may have been laxer when a key was first used. Such a key can make no jobs,
@@ -56,7 +55,7 @@ public final class NewSubmissionChecks {
   private static boolean isUsed(String key, ConnectionOptions connection) {
     try (SquallClient client = connection.connect()) {
       return Keys.isUsed(client, key);
-    } catch (SquallException | CliException _) {
+    } catch (CliException _) {
       return false;
     }
   }

@@ -8,9 +8,12 @@ import static squall.api.Answer.Refusal.REFUSAL_TOO_LATE;
 
 import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -35,8 +38,10 @@ public final class Visits {
 
   private static final long IDLE_MS = 60_000;
 
-  /** Visits that have ended are remembered, so that a late repeat runs no command again. */
+  /** Those that are open, or were used in the last minute. */
   private static final int MOST_REMEMBERED = 4_096;
+
+  private static final int COMMANDS_IN_ATTEMPT = 100_000;
 
   private static final class Entry {
     final String by;
@@ -67,6 +72,9 @@ public final class Visits {
 
   private final Scheduler scheduler;
   private final Map<ByteString, Entry> entries = new LinkedHashMap<>();
+
+  /** The visits that each attempt has run, so that no repeat runs one again, however late. */
+  private final Map<Host, Set<ByteString>> commands = new WeakHashMap<>();
 
   public Visits(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -107,13 +115,30 @@ public final class Visits {
     }
     return switch (question.getKindCase()) {
       case LIVE -> host.live().thenApply(live -> Answer.newBuilder().setLive(live).build());
-      case EXEC -> begin(question, () -> host.exec(question.getExec().getCommandList()));
+      case EXEC -> begin(question, () -> execOnce(question, host));
       case OPEN_FILE -> begin(question, () -> host.openFile(question.getOpenFile()));
       case READ, WRITE, KIND_NOT_SET -> {
         requireRoom();
+        requireFewCommands(host);
         yield host.mayExec().thenApply(_ -> Answer.getDefaultInstance());
       }
     };
+  }
+
+  private CompletableFuture<Guest> execOnce(Question question, Host host) {
+    requireFewCommands(host);
+    if (!commands.computeIfAbsent(host, _ -> new HashSet<>()).add(question.getVisit())) {
+      throw over();
+    }
+    return host.exec(question.getExec().getCommandList());
+  }
+
+  private void requireFewCommands(Host host) {
+    if (commands.getOrDefault(host, Set.of()).size() >= COMMANDS_IN_ATTEMPT) {
+      throw new Refused(
+          REFUSAL_INVALID,
+          "One attempt may run at most %,d commands for users.".formatted(COMMANDS_IN_ATTEMPT));
+    }
   }
 
   private CompletableFuture<Answer> begin(
