@@ -11,3 +11,5 @@ courier-1, -3 and -4. Found by a model that tested the clients and connectors. A
 **Tests.** `test_a_workers_first_folder_stays_before_all_that_followed_it`, `test_a_call_finds_the_modules_and_tools_that_its_program_would` and `test_many_files_are_not_each_looked_for_in_many_folders`.
 
 **Cost.** A call whose program adds to one of those two variables starts its interpreter twice. The check still reads the start of each file that a command names.
+
+**Later.** A worker's own folders [now follow all of the program's](executor-drops-search-paths.md).

@@ -16,7 +16,7 @@ from typing import Any
 from unittest import mock
 
 from clusters import Cluster, local_cluster
-from squall import Executor, JobError, Page, Selection, UnavailableError, _call_runner, executor
+from squall import Executor, JobError, Page, Selection, UnavailableError, executor
 
 SCRIPT = """
 import squall
@@ -364,9 +364,20 @@ class ExecutorTest(unittest.TestCase):
             self.assertEqual(expected, done.stdout.splitlines(), done.stderr)
             self.assertEqual("new" in first, "can read them" in done.stderr)
 
-    def test_a_workers_first_folder_stays_before_all_that_followed_it(self) -> None:
-        merged = _call_runner._merged(["/new", "/bin", "/sbin", "/old"], ["/venv", "/sbin", "/bin"])
-        self.assertEqual(["/new", "/venv", "/bin", "/sbin", "/old"], merged)
+    def test_a_call_gets_the_whole_of_each_search_path_and_then_the_workers(self) -> None:
+        ours = str(Path(executor.__file__).parents[1])
+        paths = {
+            "PATH": "/not/built/yet:/bin:/usr/bin:/candidate",
+            "CLASSPATH": f"/lib/*:{ours}",
+            "LD_LIBRARY_PATH": "$ORIGIN/../lib",
+        }
+        with (
+            mock.patch.dict(os.environ, paths),
+            Executor(client=self.client, python=sys.executable, env={}) as pool,
+        ):
+            for name, path in paths.items():
+                found = pool.submit(os.getenv, name).result()
+                self.assertTrue(f"{found}:".startswith(f"{path}:"), found)
 
     def test_a_call_runs_the_code_that_the_program_would_run_whatever_is_on_disk(self) -> None:
         done = self.run_script(EDITED)

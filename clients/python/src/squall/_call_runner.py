@@ -87,23 +87,10 @@ def _answer(data: bytes, folder: str, result: str, has_store: bool) -> None:
 
 
 def _add_search_paths(paths: dict[str, list[str]]) -> None:
-    """A folder that this machine lacks does no harm there."""
+    """The program's folders come first, so that a call finds what the program would."""
     for name, folders in paths.items():
-        own = list(filter(None, os.environ.get(name, "").split(":")))
-        if folders:
-            os.environ[name] = ":".join(_merged(folders, own))
-
-
-def _merged(programs: list[str], workers: list[str]) -> list[str]:
-    """In the program's order. A folder that only the worker has stays before its later ones."""
-    merged = list(dict.fromkeys(programs))
-    at = len(merged)
-    for folder in reversed(dict.fromkeys(workers)):
-        if folder in merged:
-            at = min(at, merged.index(folder))
-        else:
-            merged.insert(at, folder)
-    return merged
+        own = filter(None, os.environ.get(name, "").split(":"))
+        os.environ[name] = ":".join(dict.fromkeys([*folders, *own]))
 
 
 def _inherit_variables() -> None:

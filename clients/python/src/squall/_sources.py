@@ -116,19 +116,13 @@ class Program:
 def _for_runner(variables: Mapping[str, str]) -> bytes:
     paths = {name: it for name, it in variables.items() if is_search_path(name)}
     values = {name: it for name, it in variables.items() if name not in paths}
-    return json.dumps({"values": values, "search_paths": _needed_folders(paths)}).encode()
+    whole = {name: list(map(_anchored, path.split(":"))) for name, path in paths.items() if path}
+    return json.dumps({"values": values, "search_paths": whole}).encode()
 
 
-def _needed_folders(paths: dict[str, str]) -> dict[str, list[str]]:
-    """Those of each search path that may choose what a call tests."""
-    ours = str(Path(__file__).absolute().parents[1])
-    return {
-        name: [
-            it for it in map(os.path.abspath, path.split(":")) if os.path.exists(it) and it != ours
-        ]
-        for name, path in paths.items()
-        if path
-    }
+def _anchored(entry: str) -> str:
+    """A call runs in another folder. An entry such as $ORIGIN/lib or ~/R is its reader's to fill."""
+    return entry if entry.startswith(("/", "$", "~")) else str(Path.cwd() / entry)
 
 
 def _own(name: str, module: object) -> _Module | None:
