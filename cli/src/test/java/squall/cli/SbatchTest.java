@@ -322,6 +322,19 @@ class SbatchTest {
   }
 
   @Test
+  void theAdviceThenKeepsEveryNamedVariableAndAnyOtherChoiceIsWarnedOf() throws IOException {
+    here.put("SBATCH_EXPORT", "A=1");
+    String script = "#SBATCH --export=ALL,FW=new";
+
+    assertThat(submit(script).err())
+        .contains("--export=ALL,A=1,FW=new", "--export=NONE,A=1,FW=new");
+    assertThat(submit(script, "--export=NONE,A=1,FW=new").err()).doesNotContain("FW");
+    assertThat(cluster.received(SubmitRequest.class).getLast().getJobs(0).getEnvMap())
+        .containsEntry("FW", "new");
+    assertThat(submit(script, "--export=ALL").err()).contains("does not get FW=new");
+  }
+
+  @Test
   void aChosenVariableThatIsNotSetIsBlamedOnTheChoice() throws IOException {
     assertThat(submit("true", "--export=FW").err()).contains("--export names FW");
     assertThat(submit("#SBATCH --export=FW").err()).contains("#SBATCH --export names FW");

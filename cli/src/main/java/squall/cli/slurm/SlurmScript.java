@@ -41,6 +41,10 @@ public final class SlurmScript {
   private final Header header;
   private final Translation translation;
   private final Choice choice;
+  private final String export;
+
+  /** The items of its own --export line, also if that is outweighed. */
+  private final List<String> ownVariables;
 
   /** Its --chdir counts. A typed --cwd stands for the folder of the submission too. */
   private final boolean changesFolder;
@@ -64,6 +68,9 @@ public final class SlurmScript {
     header = new Header(data.toStringUtf8(), ignored);
     choice =
         Choice.of(export.isEmpty() ? header.values.getOrDefault(Directive.EXPORT, "") : export);
+    this.export = export;
+    Header whole = new Header(data.toStringUtf8(), List.of());
+    ownVariables = SlurmValues.namedVariables(whole.values.getOrDefault(Directive.EXPORT, ""));
     translation = new Translation(header, hasCwd, typedSlots);
     changesFolder = !hasCwd && header.values.containsKey(Directive.CHDIR);
     if (translation.tasks() > 1 && !SlurmCommands.runsOneTaskAtATime(script)) {
@@ -89,7 +96,23 @@ public final class SlurmScript {
   public List<String> warnings(JobSpec job, Map<String, String> here) {
     List<String> all = new ArrayList<>(header.warnings);
     all.addAll(new SubmittersVariables(choice, job, here).warnings());
+    for (String item : ownVariables) {
+      String variable = item.split("=", 2)[0];
+      if (!job.containsEnv(variable) && (choice != Choice.ALL || item.contains("="))) {
+        all.add(
+            "The job does not get %s from the #SBATCH --export line of %s. Add it to --export if it should."
+                .formatted(item, name));
+      }
+    }
     return all;
+  }
+
+  /** That option outweighs SBATCH_EXPORT and the script's line, so it must repeat their names. */
+  private String exportOption(String which) {
+    Stream<String> named =
+        Stream.concat(SlurmValues.namedVariables(export).stream(), ownVariables.stream());
+    return "--export="
+        + Text.shell(Stream.concat(Stream.of(which), named).collect(Collectors.joining(",")));
   }
 
   /** Adds the script, and what stands in for Slurm on the worker. */
@@ -185,8 +208,8 @@ public final class SlurmScript {
         && Choice.of(header.values.getOrDefault(Directive.EXPORT, "")) == Choice.ALL) {
       throw CliException.usage(
           "%s asks for all your variables, but SBATCH_EXPORT does not allow that. Without them it"
-              + " may test a default build. Add --export=ALL or --export=NONE to this command.",
-          name);
+              + " may test a default build. Add %s or %s to this command.",
+          name, exportOption("ALL"), exportOption("NONE"));
     }
     new SubmittersVariables(choice, job, here).check();
   }
