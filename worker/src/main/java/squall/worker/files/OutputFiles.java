@@ -45,7 +45,7 @@ public final class OutputFiles {
   private final Path root;
   private final JobPaths view;
   private final Set<Path> inputs;
-  private final boolean followsToInputs;
+  private final boolean isForStore;
   private final UnaryOperator<String> filler;
   private final NavigableMap<String, LocalFile> byPath = new TreeMap<>();
 
@@ -55,6 +55,7 @@ public final class OutputFiles {
   private final NavigableMap<String, Path> folders = new TreeMap<>();
   private final Map<String, OutputGlob.WayOut> waysOut = new TreeMap<>();
   private final SortedSet<String> linksOut = new TreeSet<>();
+  private final SortedSet<String> unfit = new TreeSet<>();
   private long bytes;
 
   /** For reports, which no input can be, even behind a link. The path must be a real one. */
@@ -71,9 +72,9 @@ public final class OutputFiles {
     return new OutputFiles(root, lease, mounts, true);
   }
 
-  private OutputFiles(Path root, Lease lease, Map<Object, Path> mounts, boolean followsToInputs) {
+  private OutputFiles(Path root, Lease lease, Map<Object, Path> mounts, boolean isForStore) {
     this.root = root;
-    this.followsToInputs = followsToInputs;
+    this.isForStore = isForStore;
     view = new JobPaths(mounts, lease.getSpec().getImage().isEmpty() ? null : root.getParent());
     inputs =
         lease.getSpec().getInputsList().stream()
@@ -128,7 +129,7 @@ public final class OutputFiles {
 
           @Override
           public boolean excludes(Path real) {
-            return !followsToInputs && !admits(real);
+            return !isForStore && !admits(real);
           }
 
           @Override
@@ -142,7 +143,7 @@ public final class OutputFiles {
 
           @Override
           public void onFolder(Path path, JobPaths.Place place) {
-            if (!path.equals(root)) {
+            if (!path.equals(root) && Path.of(path.toString()).equals(path)) {
               folders.put(root.relativize(path) + "/", place.onMachine());
             }
           }
@@ -219,17 +220,33 @@ public final class OutputFiles {
     return linksOut;
   }
 
+  /** Why each file that matched, and is the job's own, is not among those to store. */
+  public SortedSet<String> unfit() {
+    return unfit;
+  }
+
+  /** No report may be left out, while one output is not to take the others with it. */
+  private void leaveOut(String why) throws Unfit {
+    if (!isForStore) {
+      throw new Unfit(why);
+    }
+    unfit.add(why);
+    requireFew(unfit.size());
+  }
+
   private void keep(Path relative, JobPaths.Place place) throws IOException {
     Path real = place.real();
     String path = relative.toString();
     if (!Path.of(path).equals(relative)) {
-      throw new Unfit("the name of " + path + " is not UTF-8");
+      leaveOut("the name of " + path + " is not UTF-8");
+      return;
     }
     if (byPath.containsKey(path)) {
       return;
     }
     if (!Files.isReadable(place.onMachine())) {
-      throw new Unfit(path + " may not be read");
+      leaveOut(path + " may not be read");
+      return;
     }
     LocalFile file = inside(requireNonNullElse(place.input(), root), place.onMachine(), path);
     bytes += file.bytes();

@@ -96,6 +96,23 @@ class OutputsTest extends Bench {
     assertThat(store.object("")).isEmptyDirectory();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aNameThatIsNotUtf8LosesNoOtherFileAndLetsNoJobPass(int exitCode) throws Exception {
+    String files =
+        "odd=$(printf 'caf\\351'); mkdir -p o/$odd.d; touch o/$odd o/$odd.d/1 o/core dump;";
+    var spec = spec().addOutputs("o").addOutputsOnFailure("dump");
+
+    AttemptResult end = run(script(files + "exit " + exitCode).setSpec(spec));
+
+    assertThat(end.succeeded()).isFalse();
+    assertThat(end.output()).contains("is not UTF-8");
+    assertThat(end.stored().getLacksFiles()).isTrue();
+    assertThat(end.stored().getFiles().getFilesList())
+        .map(it -> it.getPath())
+        .containsExactly("dump", "o/core");
+  }
+
   /** The model is `find -L`, on links that lead anywhere in the folder but back up. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})

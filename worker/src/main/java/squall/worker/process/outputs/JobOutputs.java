@@ -139,10 +139,14 @@ public final class JobOutputs {
           problems.add("--output '%s' matches no file in the job's folder.".formatted(glob));
         }
       }
-      if (!passed || !problems.isEmpty()) {
+      if (!passed || !problems.isEmpty() || !found.unfit().isEmpty()) {
         for (String glob : spec.getOutputsOnFailureList()) {
           found.add(glob);
         }
+      }
+      for (String why : Iterables.limit(found.unfit(), 3)) {
+        problems.add("one of its outputs was not stored: " + why + ".");
+        result.setLacksFiles(true);
       }
       List<LocalFile> tree = found.tree();
       if (!tree.isEmpty()) {
