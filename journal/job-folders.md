@@ -67,6 +67,7 @@ If the job prints that error, a line says what to mount.
 
 A job that ignores the error, or makes the folder inside its container, has renamed nothing onto the worker's file, so nothing was saved or accepted, and no promise covers it.
 Nor can the worker fail it: the write happens in a file system that the worker never sees, often in a process of another daemon. All that it sees is the same for a sound job in a container that never saves.
+That left the loss silent, so the worker [now looks into containers again](bugs/container-loses-saves.md), and acts only after a hand-back.
 
 0.5.0 searched every mount namespace of the machine for such saves, and failed the job. That failed sound jobs which carry their container's saves out late.
 A save that nobody accepted costs only work, so the search is gone.

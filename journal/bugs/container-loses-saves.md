@@ -23,3 +23,20 @@ inherited-2. Found by a model that tried the known issues on real processes. **P
 **Checked** by a model that reviewed the checks. It stands. Only a path inside the mounted folder reaches the worker, and a job that saves nothing looks the same from outside.
 
 **Closed by rule.** The search for such saves failed sound jobs, and [is gone](../job-folders.md#containers-that-mount-only-the-jobs-folder).
+
+**It came back** as regress-1, found by a model that ran the earlier cases again. With no search, such a job resumed from nothing after a reclaim, and passed with no result data and no word. One that is longer than its machines' lives would never end.
+
+**Mended again, by acting later.** `StraySaves` is back, but a find only adds a line to the output. An attempt that is handed back with such a find and no true save gets the cause `SAVED_IN_CONTAINER`. A later attempt then fails by name
+unless a save or result data reaches the worker, which it does in a job that carries them out. After three such hand-backs the job fails without running.
+
+| Not chosen | Why |
+|---|---|
+| Fail the job at its first such hand-back | A sound job may be reclaimed just before it carries out its first save |
+| Take the save out of the container | The next attempt's container cannot see it, and a root worker would read a path that the job controls |
+| Put the files in the job's folder from then on | It breaks `git clone .` for that sound job |
+
+**Cost.** The search, for jobs that have not saved. A job that carries saves out, but less often than it takes to run, fails if it was reclaimed once and leaves no result data.
+
+**Still open.** Result data that is written as a container ends is lost unseen, if no attempt was handed back. A machine that vanishes takes the find with it.
+
+**Tests.** `StartTest.aHandBackSaysThatTheOnlySavesLayInAContainer`, `afterThatAJobPassesOnlyIfSomethingComesOut` and `aJobMayCarryItsContainersSaveOutLate`. `noJobPassesWithoutTheResultDataThatItWroteInAContainer` is expected to fail.

@@ -327,6 +327,16 @@ class ResultsTest {
     assertThat(dir.resolve("work/seen")).hasContent("'; x`a`it's $(id)DSC");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void noJobIsReproducedWithHiddenValues(boolean isHidden, @TempDir Path dir) {
+    var spec = JobSpec.newBuilder().addCommand("true").putEnv("MODE", "(hidden)");
+    cluster.addSweep("s2", "", job(1, JOB_STATE_FAILED).setSpec(spec.setEnvHidden(isHidden)));
+
+    assertThat(desk.run("reproduce", "s2:1", "--dir", dir.toString()).exitCode())
+        .isEqualTo(isHidden ? ExitCode.USAGE : ExitCode.OK);
+  }
+
   @Test
   void aRangeWithThousandsSelectsNothing() {
     assertThat(desk.run("results", "s1:1-3,000").err()).contains("does not mark thousands");

@@ -58,6 +58,12 @@ final class ReproduceCommand extends ClientCommand {
   protected int run(SquallClient client) throws IOException, InterruptedException {
     Job job = client.call(JobsGrpc.getGetJobMethod(), Selectors.job(id));
     JobSpec spec = job.getSpec();
+    if (spec.getEnvHidden()) {
+      throw CliException.usage(
+          "Your token may not read this job's variables, and without them it would be another"
+              + " test. Use one that may submit to the queue %s.",
+          spec.getQueue());
+    }
     if (!prepareOnly && !spec.getImage().isEmpty()) {
       throw CliException.usage(
           "This job runs in the image %s. Use --prepare, and run that script in the image.",

@@ -110,6 +110,24 @@ class PrivacyTest {
   }
 
   @Test
+  void aJobWhoseValuesAreHiddenSaysSoAndCannotBeSubmitted() {
+    String id = depot.lease().getJobId();
+    cluster.useToken(STRANGERS.getFirst());
+    JobSpec seen = cluster.call(jobs::getJob, JobRequest.newBuilder().setId(id).build()).getSpec();
+    cluster.useToken(OWNER);
+
+    assertThat(seen.getEnvHidden()).isTrue();
+    assertThat(
+            cluster
+                .call(jobs::getJob, JobRequest.newBuilder().setId(id).build())
+                .getSpec()
+                .hasEnvHidden())
+        .isFalse();
+    var again = SubmitRequest.newBuilder().addJobs(seen).build();
+    assertThatThrownBy(() -> cluster.call(jobs::submit, again)).hasMessageContaining("envHidden");
+  }
+
+  @Test
   void checkpointsAndFilesAreRefusedEvenToOneWhoNamesTheLease() {
     Lease lease = depot.lease();
     String checkpoint = depot.save(lease, 1).getName();

@@ -72,6 +72,7 @@ public final class LastReports {
               ? "it saved only what it had resumed from; "
               : "no save on its checkpoint signal; ";
       case CAUSE_SIGNAL_UNDECLARED -> "its last save needs --checkpoint-signal; ";
+      case CAUSE_SAVED_IN_CONTAINER -> "its saves stayed in its container; ";
       default -> "";
     };
   }

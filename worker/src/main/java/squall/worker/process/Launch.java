@@ -455,7 +455,10 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
   }
 
   private boolean isIncomplete() {
-    return resultFile.isLost() || reports.failJob() || outputs.areUnmet();
+    return resultFile.isLost()
+        || (saves.isCutOffInContainer() && resultFile.data().getFieldsCount() == 0)
+        || reports.failJob()
+        || outputs.areUnmet();
   }
 
   private void storeOutputs(@Nullable Trouble loss) {

@@ -31,6 +31,7 @@ import squall.worker.process.inputs.CacheSpace;
 import squall.worker.process.inputs.InputCache;
 import squall.worker.process.inputs.SetupCache;
 import squall.worker.process.inputs.ShippedFileCache;
+import squall.worker.process.saves.StraySaves;
 import squall.worker.process.tree.ProcessTags;
 import squall.worker.process.tree.Supervisor;
 
@@ -82,6 +83,7 @@ public final class ProcessRunner implements Runner {
             confinement,
             supervisor,
             events,
+            new StraySaves(loop, supervisor),
             health,
             new ShippedFileCache(loop, files),
             new SetupCache(space, supervisor, workspace, health, inputs),

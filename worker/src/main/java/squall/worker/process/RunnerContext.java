@@ -10,6 +10,7 @@ import squall.worker.process.health.MachineHealth;
 import squall.worker.process.inputs.InputCache;
 import squall.worker.process.inputs.SetupCache;
 import squall.worker.process.inputs.ShippedFileCache;
+import squall.worker.process.saves.StraySaves;
 import squall.worker.process.tree.Supervisor;
 
 /** What all the attempts on one worker share. */
@@ -19,6 +20,7 @@ public record RunnerContext(
     Confinement confinement,
     Supervisor supervisor,
     FolderEvents events,
+    StraySaves straySaves,
     MachineHealth health,
     ShippedFileCache files,
     SetupCache setups,

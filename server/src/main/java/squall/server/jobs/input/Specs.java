@@ -61,6 +61,11 @@ public final class Specs {
     if (!job.getUnknownFields().isEmpty()) {
       throw INVALID.because("The job has a setting that this server does not know. Upgrade it.");
     }
+    if (job.getEnvHidden()) {
+      throw INVALID.because(
+          "The job was read with a token that may not see the values of its `env`. Give those, and"
+              + " leave out `envHidden`.");
+    }
     checkTexts(job);
     checkNumbers(job);
     checkSecrets(job);
@@ -70,6 +75,7 @@ public final class Specs {
         job.toBuilder()
             .setQueue(job.getQueue().isEmpty() ? DEFAULT_QUEUE : job.getQueue())
             .setSlots(Math.max(1, job.getSlots()))
+            .clearEnvHidden()
             .clearPerJobEnv()
             .clearTimedFilesDigest()
             .setFilesDigest(filesDigest);

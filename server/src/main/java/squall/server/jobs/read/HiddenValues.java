@@ -28,6 +28,7 @@ import squall.core.model.FieldCursor;
  */
 public record HiddenValues(Token token) {
   private static final byte[] HIDDEN = "(hidden)".getBytes(UTF_8);
+  private static final byte[] MARK = JobSpec.newBuilder().setEnvHidden(true).build().toByteArray();
   private static final int MAP_VALUE = 2;
   private static final Descriptor SPEC = JobSpec.getDescriptor();
   private static final Descriptor VARIABLE =
@@ -58,8 +59,10 @@ public record HiddenValues(Token token) {
       return message;
     }
     ByteArrayOutputStream out = new ByteArrayOutputStream(message.length + HIDDEN.length);
+    boolean hasVariables = false;
     for (FieldCursor at = new FieldCursor(message, 0); !at.isDone(); at.next()) {
       Descriptor held = heldIn(type.findFieldByNumber(at.number()));
+      hasVariables |= VARIABLE.equals(held);
       if (type.equals(VARIABLE) && at.number() == MAP_VALUE) {
         out.writeBytes(field(MAP_VALUE, HIDDEN));
       } else if (held != null && ON_THE_WAY.contains(held)) {
@@ -68,6 +71,9 @@ public record HiddenValues(Token token) {
       } else {
         out.write(message, at.start(), at.end() - at.start());
       }
+    }
+    if (hasVariables) {
+      out.writeBytes(MARK);
     }
     return out.toByteArray();
   }

@@ -17,6 +17,7 @@ import squall.worker.Trouble;
 import squall.worker.lease.Signals;
 import squall.worker.linux.EventLoop;
 import squall.worker.linux.Signal;
+import squall.worker.linux.Spawner;
 import squall.worker.process.Decision;
 import squall.worker.process.JobFile;
 import squall.worker.process.JobSite;
@@ -80,6 +81,7 @@ public final class SaveChannel
   private boolean sealed;
   private boolean savedAfterSeal;
   private boolean droppedForShortage;
+  private boolean savedInContainer;
 
   public SaveChannel(
       JobSite site, Conditions conditions, JobReports reports, Runner.Events events, Owner owner) {
@@ -96,6 +98,9 @@ public final class SaveChannel
   }
 
   public void open() throws IOException {
+    if (StraySaves.wouldNeverEnd(site.lease)) {
+      throw new Spawner.CannotRun(SaveNotes.AFRESH_FOR_EVER);
+    }
     sentinelsBefore = site.context.supervisor().sentinel.post();
     file = new CheckpointFile(site, this);
   }
@@ -103,6 +108,9 @@ public final class SaveChannel
   public void onStarted(ProcessTree started) {
     tree = started;
     failures.onStarted(started);
+    if (lastBytes < 0) {
+      site.context.straySaves().watch(site.folder, this::onSaveInContainer);
+    }
     spawned.complete(started);
   }
 
@@ -172,7 +180,20 @@ public final class SaveChannel
     return loss;
   }
 
+  private void onSaveInContainer() {
+    savedInContainer = true;
+    site.output.note(SaveNotes.IN_CONTAINER);
+  }
+
+  /** A container kept an earlier attempt's saves, and this one has carried none out either. */
+  public boolean isCutOffInContainer() {
+    return lastBytes < 0 && StraySaves.losses(site.lease) > 0;
+  }
+
   public Cause whyUnsaved() {
+    if (savedInContainer && lastBytes < 0) {
+      return Cause.CAUSE_SAVED_IN_CONTAINER;
+    }
     if (answered) {
       return Cause.CAUSE_UNSPECIFIED;
     }
@@ -244,6 +265,10 @@ public final class SaveChannel
     if (file != null) {
       file.close();
     }
+    site.context.straySaves().forget(site.folder);
+    if (isCutOffInContainer() && !savedInContainer && tree != null) {
+      site.output.note(SaveNotes.IN_CONTAINER);
+    }
     settleAnswers();
     SaveNotes.about(breach, byItself ? Cause.CAUSE_UNSPECIFIED : whyUnsaved(), site.spec)
         .ifPresent(site.output::note);
@@ -280,6 +305,7 @@ public final class SaveChannel
     if (tree != null) {
       tree.noteSave();
     }
+    site.context.straySaves().forget(site.folder);
     uploads.adopt(data);
     weigh(data);
     uploads.closeAllBut(held::holds);

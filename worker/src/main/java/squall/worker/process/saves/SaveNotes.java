@@ -18,6 +18,17 @@ public final class SaveNotes {
       "a checkpoint was dropped, as a process still had it open for writing. Close it before"
           + " the rename, and let no child inherit it.";
 
+  private static final String MOUNT = "Mount \"${SQUALL_JOB_DIR%/*}\" there, at the same path";
+
+  static final String IN_CONTAINER =
+      "the job's SQUALL_CHECKPOINT lies in a container's own files, from which neither a save nor"
+          + " SQUALL_RESULT can reach the worker. "
+          + MOUNT
+          + ".";
+
+  static final String AFRESH_FOR_EVER =
+      "it would start from nothing yet again, as its saves stay in its container. " + MOUNT;
+
   private static final String IN_PLACE =
       "the checkpoint was written in place, or copied there from another mount, and only a rename"
           + " is a save. Write \"$SQUALL_CHECKPOINT.new\", close it, and rename it onto"
