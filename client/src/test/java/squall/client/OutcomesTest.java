@@ -160,7 +160,8 @@ class OutcomesTest {
         JobsGrpc.getSubmitMethod(),
         request -> {
           List<String> jobs = names.apply(request);
-          if (jobs.contains("bad") && jobs.size() > 1 && lost.compareAndSet(null, request)) {
+          if (jobs.contains("bad") && jobs.size() > 1 && lost.get() == null) {
+            lost.set(request);
             throw Status.UNAVAILABLE.asRuntimeException();
           }
           if (jobs.contains("bad") && !saved.containsKey(request.getKey())) {

@@ -133,8 +133,10 @@ class InputsTest extends Bench {
   void aStaleBuildStaysStaleThroughTarAndIsNotOfTheFuture(boolean confined, long builtS)
       throws Exception {
     confine(confined);
-    String home = "mkdir s; cd s; touch -d @%d.9 sim; touch -d @%d.1 main.c; touch -d @%d notes";
-    assertThat(outside(home.formatted(builtS, builtS + 1, builtS + 3600))).isTrue();
+    String home =
+        "mkdir s; cd s; touch -d @%d.9 sim; touch -d @%d.1 main.c; touch -d @%d notes"
+            .formatted(builtS, builtS + 1, builtS + 3600);
+    assertThat(outside(home)).isTrue();
     var spec = JobSpec.newBuilder().addInputs(input("v", "", "main.c", "notes", "sim"));
 
     String copy =
