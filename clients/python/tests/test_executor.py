@@ -356,6 +356,7 @@ class ExecutorTest(unittest.TestCase):
             ("env=os.environ", "NONE", ["new", "b2"], ["newer", "b2"]),
             ("env={**os.environ, 'BOARD': 'b3'}", "", ["new", "b3"], ["new", "b3"]),
             ("env=os.environ.copy()", "", ["new", "b2"], ["new", "b2"]),
+            ("env={k: v for k, v in os.environ.items() if k != 'BOARD'}", "", ["new"], ["new"]),
             ("env={'BOARD': 'b3'}", "ALL", ["b3"], ["b3"]),
         ):
             script = GATE.replace("ENV", env)

@@ -17,6 +17,7 @@ _NEVER_PASSED = re.compile(
     r"|XDG_RUNTIME_DIR|\w*VISIBLE_DEVICES|GPU_DEVICE_ORDINAL|ZE_AFFINITY_MASK"
     r"|(OLD)?PWD|SHLVL|_|IFS|OPTIND|SHELLOPTS|BASHOPTS|BASH_VERSINFO|E?UID|PPID"
 )
+_ONLY_IN_COPIES = {"SHLVL", "OLDPWD", "_"}
 _SEARCH_PATH = re.compile(
     r"(PYTHON|LD_LIBRARY_|LIBRARY_|C|PKG_CONFIG_|CLASS|NODE_)?PATH|PERL5LIB|R_LIBS"
 )
@@ -35,11 +36,18 @@ class Choice(NamedTuple):
 
 
 def from_mapping(env: Mapping[str, str]) -> Choice:
-    """One that has all of this program's variables, as {**os.environ, "A": "1"} does, means all."""
-    if not all(name in env for name in _passable()):
+    """A copy of `os.environ` is inherited, also if either has gained or lost variables since."""
+    if not _is_a_copy(env):
         return Choice(False, dict(env))
     named = {name: it for name, it in env.items() if os.environ.get(name) != it}
     return Choice(True, named, env if env is os.environ else dict(env))
+
+
+def _is_a_copy(env: Mapping[str, str]) -> bool:
+    """It has most of this program's variables, or one that only a shell sets."""
+    own = _passable()
+    shared = sum(name in env for name in own)
+    return shared == len(own) or 2 * shared > len(own) or not _ONLY_IN_COPIES.isdisjoint(env)
 
 
 def from_sbatch_export(other_ways: str) -> Choice:
