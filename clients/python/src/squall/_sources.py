@@ -121,7 +121,7 @@ def _for_runner(variables: Mapping[str, str]) -> bytes:
 
 
 def _anchored(entry: str) -> str:
-    """A call runs in another folder. An entry such as $ORIGIN/lib or ~/R is its reader's to fill."""
+    """A call runs in another folder. Its tools fill in entries such as $ORIGIN/lib or ~/R."""
     return entry if entry.startswith(("/", "$", "~")) else str(Path.cwd() / entry)
 
 
