@@ -51,6 +51,8 @@ final class MixedHistoriesTest {
   private static final Set<String> NOT_SENT =
       Set.of(
           "Verb.VERB_UNSPECIFIED",
+          // Only replies have it.
+          "JobSpec.env_hidden",
           // Partitions send these to each other, or did in an earlier format.
           "Order.deliver",
           "Order.delivered",
