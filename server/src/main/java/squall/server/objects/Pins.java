@@ -61,6 +61,7 @@ public final class Pins {
   private final ObjectStore store;
   private final PartitionRecords records;
   private final GuestPins guests;
+  private final Departures departures;
 
   /** By a marker's name: since when this server has missed it. */
   private final Map<String, Long> missedSinceMs = new HashMap<>();
@@ -77,6 +78,7 @@ public final class Pins {
     store = parts.store();
     records = new PartitionRecords(parts.partitions());
     guests = new GuestPins(store);
+    departures = new Departures(store);
   }
 
   /**
@@ -150,13 +152,21 @@ public final class Pins {
         });
   }
 
-  /** An own place holds everything until it has its mark, but another cluster's knows nothing. */
+  /**
+   * An own place holds everything until it has its mark, but another cluster's knows nothing. A
+   * mark that is there before that place moves is copied with it.
+   */
   private CompletableFuture<String> markAll(BackupPin pin) {
     return Calls.all(
             store.setting().getPlacesList().stream()
                 .map(
                     place ->
                         markSoon(place, pin, MARK_TRIES)
+                            .thenCompose(
+                                _ ->
+                                    isGuest(pin, place)
+                                        ? departures.requireStayed(place)
+                                        : completedFuture(true))
                             .handle(
                                 (_, failure) ->
                                     failure == null || !isGuest(pin, place)

@@ -2,6 +2,8 @@ package squall.server.objects;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static squall.server.call.Refusal.Kind.INVALID;
+import static squall.server.objects.Departures.isSameStore;
+import static squall.server.objects.Departures.locations;
 
 import com.google.common.collect.Iterables;
 import java.io.IOException;
@@ -39,23 +41,25 @@ final class StoreChanges {
    * What the stores hold of the earlier places.
    *
    * @param here the folders of those that are to be found in the new store
+   * @param copied the locations of those that were copied to it
    * @param there where they still are. It is looked up only for `only`
    */
-  private record Findings(List<String> here, List<Copy> there) {
+  private record Findings(List<String> here, List<Copy> copied, List<Copy> there) {
     /** A store that is set again has its own place's marker, even if nothing was copied back. */
     boolean isUncopied(String folder, Location location) {
       return there.contains(new Copy(folder, location))
-          && there.stream()
-              .anyMatch(it -> it.location.equals(location) && !here.contains(it.folder));
+          && there.stream().anyMatch(it -> it.location.equals(location) && !copied.contains(it));
     }
   }
 
   private final FrontParts parts;
   private final ObjectStore store;
+  private final Departures departures;
 
   StoreChanges(FrontParts parts) {
     this.parts = parts;
     store = parts.store();
+    departures = new Departures(store);
     store.peers().serve();
   }
 
@@ -64,9 +68,10 @@ final class StoreChanges {
         .latest()
         .thenCompose(
             old ->
-                stamp(how).isDoneIn(parts.cluster())
-                    ? completedFuture(old)
-                    : set(location, how, old));
+                (stamp(how).isDoneIn(parts.cluster())
+                        ? completedFuture(old)
+                        : set(location, how, old))
+                    .thenCompose(now -> departures.record(old, now).thenApply(_ -> now)));
   }
 
   /** An offer of a default undoes nothing, and comes with every `squall up`. */
@@ -178,11 +183,11 @@ final class StoreChanges {
     List<String> gone = how.getGoneList().stream().map(Buckets::standardUrl).toList();
     return stillThere(old)
         .thenCombine(
-            link.send(PATIENCE_MS, bucket -> foldersIn(bucket, old)),
+            link.send(PATIENCE_MS, bucket -> copiesIn(bucket, fresh.getLocation(), old)),
             (there, copied) -> {
               for (Place place : old.getPlacesList()) {
                 for (Location at : locations(place)) {
-                  if (!copied.contains(place.getFolder())
+                  if (!copied.contains(new Copy(place.getFolder(), at))
                       && !there.contains(new Copy(place.getFolder(), at))
                       && !isSameStore(at, fresh.getLocation())
                       && !gone.contains(at.getUrl())) {
@@ -202,10 +207,6 @@ final class StoreChanges {
         + " added.";
   }
 
-  private static boolean isSameStore(Location one, Location other) {
-    return one.getUrl().equals(other.getUrl()) && one.getEndpoint().equals(other.getEndpoint());
-  }
-
   /** Those that any server finds, since this one may lack a mount. */
   private CompletableFuture<List<Copy>> stillThere(StoreSetting old) {
     List<CompletableFuture<Optional<Copy>>> looks = new ArrayList<>();
@@ -221,12 +222,6 @@ final class StoreChanges {
       }
     }
     return Calls.all(looks).thenApply(all -> all.stream().flatMap(Optional::stream).toList());
-  }
-
-  private static List<Location> locations(Place place) {
-    List<Location> all = new ArrayList<>(place.getEarlierList());
-    all.add(place.getLocation());
-    return all;
   }
 
   /** Uses every right that will be needed. */
@@ -249,6 +244,20 @@ final class StoreChanges {
     for (Place place : old.getPlacesList()) {
       if (holds(bucket, place)) {
         found.add(place.getFolder());
+      }
+    }
+    return found;
+  }
+
+  /** A marker may have come by way of a store whose own copy was never finished. */
+  private List<Copy> copiesIn(Bucket bucket, Location to, StoreSetting old) throws IOException {
+    List<Copy> found = new ArrayList<>();
+    for (Place place : old.getPlacesList()) {
+      for (Location at : holds(bucket, place) ? locations(place) : List.<Location>of()) {
+        if (isSameStore(at, Departures.source(place, to))
+            || departures.isNoted(bucket, place, at)) {
+          found.add(new Copy(place.getFolder(), at));
+        }
       }
     }
     return found;
@@ -285,7 +294,7 @@ final class StoreChanges {
   }
 
   /** Marks the new place, and with `only`, those that are gone. */
-  private static Findings mark(
+  private Findings mark(
       Bucket bucket, Place fresh, StoreSetting old, boolean only, List<Copy> there)
       throws IOException {
     mark(bucket, fresh);
@@ -294,7 +303,7 @@ final class StoreChanges {
         mark(bucket, place);
       }
     }
-    return new Findings(foldersIn(bucket, old), there);
+    return new Findings(foldersIn(bucket, old), copiesIn(bucket, fresh.getLocation(), old), there);
   }
 
   private static StoreSetting.Builder with(
@@ -319,6 +328,9 @@ final class StoreChanges {
     for (Place place : List.copyOf(places)) {
       if (place.getFolder().equals(fresh.getFolder())) {
         current.addAllEarlier(place.getEarlierList()).setCopied(place.getCopied());
+        if (place.getEarlierCount() > 0) {
+          current.setCopiedFrom(place.getCopiedFrom());
+        }
         places.remove(place);
       }
     }
@@ -337,6 +349,7 @@ final class StoreChanges {
     return left.isEmpty()
         ? place
         : place.toBuilder()
+            .setCopiedFrom(Departures.source(place, place.getLocation()))
             .setLocation(left.removeLast())
             .clearEarlier()
             .addAllEarlier(left)
@@ -348,6 +361,7 @@ final class StoreChanges {
     earlier.removeIf(it -> isSameStore(it, to));
     return place.toBuilder()
         .setLocation(to)
+        .setCopiedFrom(Departures.source(place, to))
         .setCopied(place.getCopied() || !earlier.isEmpty())
         .clearEarlier()
         .addAllEarlier(earlier.stream().filter(isKept).toList())
