@@ -80,7 +80,7 @@ public interface Bucket extends Closeable {
     return "";
   }
 
-  /** The same, by which anyone may write that object again, with these bytes and no others. */
+  /** The same, by which anyone may write that object, with these bytes and no others. */
   default String writeProbeAddress(String name, byte[] data) {
     return "";
   }

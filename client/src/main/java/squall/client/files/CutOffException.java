@@ -19,7 +19,7 @@ public final class CutOffException extends IOException {
     return earlierStore;
   }
 
-  /** Tries again, with no credentials. It may block. */
+  /** Tries again, and needs no lease. It may block. */
   public boolean isOver() {
     return isReachable.getAsBoolean();
   }

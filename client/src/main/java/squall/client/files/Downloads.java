@@ -241,8 +241,15 @@ public final class Downloads {
         calls.call(
             ObjectsGrpc.getDownloadMethod(),
             asker.toBuilder().addNames(name).setCheck(true).build());
+    DownloadRequest again = asker.toBuilder().addNames(name).setOnlyProbe(true).build();
     return new Route.Reached(
-        reply.getChecked(), reply.getEarlierStore(), HttpAddress.readProbe(reply.getProbeUrl()));
+        reply.getChecked(),
+        reply.getEarlierStore(),
+        RenewedProbe.of(
+            HttpAddress.readProbe(reply.getProbeUrl()),
+            () ->
+                HttpAddress.readProbe(
+                    calls.call(ObjectsGrpc.getDownloadMethod(), again).getProbeUrl())));
   }
 
   private static String describe(String what, String object, @Nullable String how) {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import squall.api.Destination;
 import squall.api.FileSet;
@@ -214,12 +215,19 @@ public final class Uploads {
   }
 
   private Route.Reached checkStore() {
-    UploadRequest request = UploadRequest.newBuilder().setUploader(uploader).setCheck(true).build();
-    UploadReply reply = calls.call(ObjectsGrpc.getUploadMethod(), request);
+    UploadRequest request = UploadRequest.newBuilder().setUploader(uploader).build();
+    UploadReply reply =
+        calls.call(ObjectsGrpc.getUploadMethod(), request.toBuilder().setCheck(true).build());
+    UploadRequest again = request.toBuilder().setOnlyProbe(true).build();
     return new Route.Reached(
         reply.getChecked(),
         "",
-        HttpAddress.writeProbe(reply.getWriteProbeUrl(), reply.getProbeData().toByteArray()));
+        RenewedProbe.of(
+            probe(reply), () -> probe(calls.call(ObjectsGrpc.getUploadMethod(), again))));
+  }
+
+  private static @Nullable BooleanSupplier probe(UploadReply reply) {
+    return HttpAddress.writeProbe(reply.getWriteProbeUrl(), reply.getProbeData().toByteArray());
   }
 
   private NewObject.Builder nextLabel() {

@@ -218,6 +218,16 @@ public final class SimBucket implements Bucket {
   }
 
   @Override
+  public String probeAddress(String name) {
+    return name;
+  }
+
+  @Override
+  public String writeProbeAddress(String name, byte[] data) {
+    return uploadAddress(name, "", 0, data.length, new byte[0]);
+  }
+
+  @Override
   public String downloadAddress(String name, String saveAs) {
     return name;
   }

@@ -62,6 +62,9 @@ record Downloads(FrontParts parts, Privacy privacy, RelayRoom room) {
     if (token.getRole() == Role.ROLE_WORKER && request.getJobId().isEmpty()) {
       throw FORBIDDEN.because("A worker's token downloads only under a lease.");
     }
+    if (request.getOnlyProbe()) {
+      return () -> onlyProbe(request.getNamesList());
+    }
     return () ->
         (request.getJobId().isEmpty() ? completedFuture(true) : check(request, names))
             .thenCompose(
@@ -82,6 +85,16 @@ record Downloads(FrontParts parts, Privacy privacy, RelayRoom room) {
                     tryAll(request.getCheck() ? places : List.of())
                         .thenCompose(_ -> noteEarlierRead(request, names, places))
                         .thenCompose(_ -> addresses(request, places)));
+  }
+
+  private CompletableFuture<DownloadReply> onlyProbe(List<String> names) {
+    return names.isEmpty()
+        ? completedFuture(DownloadReply.getDefaultInstance())
+        : parts
+            .store()
+            .locate(names.getFirst())
+            .thenCompose(at -> Presence.probeAddress(parts.store().link(at), at))
+            .thenApply(url -> DownloadReply.newBuilder().setProbeUrl(url).build());
   }
 
   /** A worker asks for a check when it cannot read. Its like are then kept from such workers. */

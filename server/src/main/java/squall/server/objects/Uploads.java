@@ -76,6 +76,10 @@ final class Uploads {
     check(uploader, token);
     Checks.atMost("Objects in a call", request.getObjectsCount(), Limits.OBJECTS_IN_CALL);
     request.getObjectsList().forEach(object -> check(object, uploader));
+    if (request.getOnlyProbe()) {
+      return () ->
+          store.current().thenCompose(place -> withProbes(UploadReply.newBuilder(), place));
+    }
     return () ->
         store
             .current()
@@ -95,14 +99,17 @@ final class Uploads {
   }
 
   private CompletableFuture<UploadReply> checked(UploadReply reply, Place place) {
+    return StoreHealth.probe(store.link(place), place, true)
+        .thenCompose(_ -> withProbes(reply.toBuilder().setChecked(true), place));
+  }
+
+  private CompletableFuture<UploadReply> withProbes(UploadReply.Builder reply, Place place) {
     BucketLink link = store.link(place);
-    return StoreHealth.probe(link, place, true)
-        .thenCompose(_ -> Presence.probeAddress(link, place))
+    return Presence.probeAddress(link, place)
         .thenCombine(
             Presence.writeProbeAddress(link, place),
             (toRead, toWrite) ->
-                reply.toBuilder()
-                    .setChecked(true)
+                reply
                     .setProbeUrl(toRead)
                     .setWriteProbeUrl(toWrite)
                     .setProbeData(Presence.markerBytes())

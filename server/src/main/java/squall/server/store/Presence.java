@@ -74,9 +74,12 @@ public final class Presence {
     return link.sign(1, bucket -> bucket.probeAddress(marker(place.getAnchor())));
   }
 
-  /** The same for writes, which it may be denied alone. It takes {@link #markerBytes}. */
+  /**
+   * The same for writes, which it may be denied alone. It takes {@link #markerBytes}, but is no
+   * marker, since the machine writes it into whatever answers there.
+   */
   public static CompletableFuture<String> writeProbeAddress(BucketLink link, Place place) {
-    return link.sign(1, bucket -> bucket.writeProbeAddress(marker(place.getFolder()), MARKER));
+    return link.sign(1, bucket -> bucket.writeProbeAddress(place.getFolder() + "/probe", MARKER));
   }
 
   public static ByteString markerBytes() {
