@@ -169,6 +169,30 @@ class OwedTest {
     assertThat(job(rerun).getState()).isEqualTo(JOB_STATE_FAILED);
   }
 
+  @Test
+  void aFailedEndingRaisesOnlyWhatCameBeforeTheSignal() {
+    Lease lease = run();
+    owe(lease, shown("crc").clearStanding(), shown("killed").clearStanding().setAfterSignal(true));
+
+    complete(lease, 1);
+
+    assertThat(run().getOwed().getCasesList())
+        .extracting(OwedCase::getStanding)
+        .containsExactly(Standing.STANDING_RECORDED, Standing.STANDING_UNSPECIFIED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aUserCanFailAJobThatHasTimedOutOnlyWhileItsCommandRuns(boolean stillRuns) {
+    Lease lease = run();
+    var timeout = Verdict.newBuilder().setOutcome(Outcome.OUTCOME_TIMEOUT).setExitCode(1);
+    partition.send(partition.report(lease).setProvisional(timeout.setStillRuns(stillRuns)));
+    Act.Builder fail = Act.newBuilder().setVerb(Verb.VERB_FAIL);
+    fail.getEndOrderBuilder().getFailBuilder().setReason("It hangs");
+
+    assertThat(partition.act(first, fail).getChanged()).isEqualTo(stillRuns ? 1 : 0);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aCrashCountsOnlyIfItsAttemptEndsAsAFailure(boolean fails) {

@@ -204,6 +204,13 @@ public interface Runner {
     default void decided(AttemptResult soFar) {}
 
     /**
+     * A job that has timed out runs on beside its on-timeout script.
+     *
+     * @param ifLost what to record if the machine goes meanwhile
+     */
+    default void timedOut(AttemptResult ifLost) {}
+
+    /**
      * A job that was decided has files to store first.
      *
      * @param ifLost what to record if the machine goes meanwhile, should that be a failure

@@ -15,7 +15,6 @@ import squall.core.proto.Verdict;
 import squall.core.query.JobViews;
 import squall.core.state.State;
 import squall.core.state.batch.Batch;
-import squall.core.state.running.EndOrders;
 import squall.core.state.running.Started;
 
 /**
@@ -28,7 +27,7 @@ record FailOrders(State state) {
   int give(Batch batch, RoaringBitmap chosen, EndOrder order) {
     List<Started> jobs =
         batch.startedAmong(chosen).stream()
-            .filter(job -> EndOrders.applies(EndOrder.KindCase.FAIL, job))
+            .filter(job -> state.endOrders.applies(EndOrder.KindCase.FAIL, job))
             .toList();
     Abort abort = order.getFail().toBuilder().setAtMs(state.now.wallMs()).build();
     var _ = state.endOrders.give(batch, chosen, order.toBuilder().setFail(abort).build());

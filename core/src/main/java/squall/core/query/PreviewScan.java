@@ -9,7 +9,6 @@ import squall.core.model.Codecs;
 import squall.core.proto.PreviewQuery;
 import squall.core.state.PartitionView;
 import squall.core.state.batch.Batch;
-import squall.core.state.running.EndOrders;
 
 /** Finds the selected jobs that an action would change. */
 final class PreviewScan extends Scan {
@@ -65,10 +64,10 @@ final class PreviewScan extends Scan {
     return RoaringBitmap.andNot(jobs, of.endedAmong(jobs));
   }
 
-  private static RoaringBitmap endable(EndOrder.KindCase how, Batch of, RoaringBitmap jobs) {
+  private RoaringBitmap endable(EndOrder.KindCase how, Batch of, RoaringBitmap jobs) {
     RoaringBitmap found = new RoaringBitmap();
     of.startedAmong(jobs).stream()
-        .filter(job -> EndOrders.applies(how, job))
+        .filter(job -> state.takesOrder(how, job))
         .forEach(job -> found.add(job.index));
     return found;
   }

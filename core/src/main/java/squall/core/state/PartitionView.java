@@ -19,6 +19,7 @@ import squall.api.Attempt;
 import squall.api.Checkpoint;
 import squall.api.CheckpointInfo;
 import squall.api.Counts;
+import squall.api.EndOrder;
 import squall.api.OwedCase;
 import squall.api.SavedFailures;
 import squall.api.Stored;
@@ -233,6 +234,10 @@ public final class PartitionView {
   /** The end of the output of the attempt in which the job was cancelled, or "". */
   public String lastWords(long batch, int index) {
     return state.records.lastWords(batch, index);
+  }
+
+  public boolean takesOrder(EndOrder.KindCase kind, Started job) {
+    return state.endOrders.applies(kind, job);
   }
 
   /** The job must have one. */

@@ -149,6 +149,7 @@ final class Reports {
 
   CheckedReport provisional(CompleteRequest request, int secret) {
     Verdict.Builder verdict = provisionalVerdict(request.getId(), request.getEpoch(), request);
+    verdict.setStillRuns(request.getStillRuns());
     Finish.Builder finish = Finish.newBuilder().setProvisional(verdict);
     return finish(request.getId(), request.getEpoch(), finish.setHolder(secret));
   }

@@ -29,7 +29,8 @@ public final class FailureReports {
   void post(ProvisionalFailure failure) {
     if (!failure.posted) {
       failure.posted = true;
-      sender.postProvisional(failure.lease, failure.ending, () -> {});
+      sender.postProvisional(
+          failure.lease, LeaseReports.provisional(failure.lease, failure.ending), () -> {});
     }
   }
 

@@ -28,7 +28,6 @@ import squall.worker.Observer;
 import squall.worker.Scheduler;
 import squall.worker.connection.ReportQueue.Window;
 import squall.worker.lease.HeldLease;
-import squall.worker.lease.LeaseReports;
 
 /**
  * Delivers reports until they are answered. A lease has one in flight at a time, which puts its
@@ -169,13 +168,12 @@ public final class ReportSender {
   }
 
   /** Leaves a verdict with the servers, for the job's next holder if this machine is lost. */
-  public void postProvisional(HeldLease lease, AttemptResult ifLost, Runnable onAnswer) {
+  public void postProvisional(HeldLease lease, CompleteRequest ifLost, Runnable onAnswer) {
     if (lease.verdict() == null || !lease.isHeld()) {
       onAnswer.run();
       return;
     }
-    lease.sending.provisional =
-        new Sending.Provisional(LeaseReports.provisional(lease, ifLost), onAnswer);
+    lease.sending.provisional = new Sending.Provisional(ifLost, onAnswer);
     post(lease);
   }
 

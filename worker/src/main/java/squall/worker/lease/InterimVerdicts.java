@@ -6,8 +6,8 @@ import squall.worker.Scheduler;
 import squall.worker.connection.ReportSender;
 
 /**
- * Leaves a verdict with the servers while the job's files are stored and its finally script runs,
- * so that it outlasts this machine. It goes once no shutdown can void it. The script waits for
+ * Leaves a verdict with the servers while the job's files are stored and its scripts run, so that
+ * it outlasts this machine. It goes once no shutdown can void it. The finally script waits for
  * that, since it may act on the verdict, or take the machine down.
  */
 final class InterimVerdicts {
@@ -20,6 +20,14 @@ final class InterimVerdicts {
   InterimVerdicts(Scheduler scheduler, ReportSender sender) {
     this.scheduler = scheduler;
     this.sender = sender;
+  }
+
+  /** See {@link Runner.Events#timedOut}. No shutdown voids a timeout. */
+  void onTimeout(HeldLease lease, AttemptResult ifLost) {
+    if (ifLost.trouble() == null) {
+      var result = LeaseReports.provisional(lease, ifLost).toBuilder().setStillRuns(true);
+      sender.postProvisional(lease, result.build(), () -> {});
+    }
   }
 
   /** See {@link Runner.Events#storing}. */
@@ -51,7 +59,7 @@ final class InterimVerdicts {
     if (!lease.isRunning() || ifLost.trouble() != null || ifLost.passedWithoutFiles(lease.skipOn)) {
       then.run();
     } else {
-      sender.postProvisional(lease, ifLost, then);
+      sender.postProvisional(lease, LeaseReports.provisional(lease, ifLost), then);
     }
   }
 }

@@ -155,6 +155,11 @@ final class RunningAttempt implements Runner.Events {
   }
 
   @Override
+  public void timedOut(AttemptResult ifLost) {
+    leases.interimVerdicts.onTimeout(held, ifLost);
+  }
+
+  @Override
   public void storing(AttemptResult ifLost) {
     leases.interimVerdicts.onStoring(held, ifLost);
   }

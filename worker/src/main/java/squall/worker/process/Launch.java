@@ -30,6 +30,7 @@ import squall.worker.process.health.SilentCpu;
 import squall.worker.process.outputs.JobOutputs;
 import squall.worker.process.outputs.JobReports;
 import squall.worker.process.outputs.Output;
+import squall.worker.process.outputs.ReportReadings;
 import squall.worker.process.outputs.ResultFile;
 import squall.worker.process.outputs.UploadWatch;
 import squall.worker.process.saves.SaveChannel;
@@ -61,6 +62,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
   private final SaveChannel saves;
   private final ResultFile resultFile;
   private final JobReports reports;
+  private final ReportReadings readings;
   private final JobOutputs outputs;
   private final UploadWatch uploadWatch;
   private final FinallyScript finallyScript;
@@ -90,6 +92,8 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
   /** The job came to its end before we disturbed it. */
   private boolean decided;
 
+  private long decidedAtMs;
+
   /** Why we cut the job short, or why its own end does not count. */
   private Outcome interruption = Outcome.OUTCOME_UNSPECIFIED;
 
@@ -112,6 +116,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
     resultFile = new ResultFile(site, conditions);
     reports = new JobReports(site, events);
     saves = new SaveChannel(site, conditions, reports, events, this);
+    readings = saves.readings();
     outputs = new JobOutputs(site, reports);
     uploadWatch = new UploadWatch(context, this::isStoring, this::onStalled);
     finallyScript = new FinallyScript(site);
@@ -226,12 +231,26 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
   }
 
   @Override
-  public void beforeTimeoutsStop(Runnable stop) {
-    if (guests != null && decided) {
-      guests.runOnTimeout(stop);
-    } else {
-      stop.run();
+  public void beforeFailuresStop(Runnable stop) {
+    Runnable readAndStop = () -> readings.thenKill(tree, stop);
+    if (tree == null || guests == null || !decided) {
+      readAndStop.run();
+      return;
     }
+    readings.onFailed(tree);
+    if (end.outcome() != Outcome.OUTCOME_TIMEOUT || site.spec.getOnTimeoutScript().isEmpty()) {
+      guests.close();
+      readAndStop.run();
+      return;
+    }
+    Guests beside = guests;
+    // Later, since whether a silent job was starved is known only once this has returned.
+    context.loop().execute(this::announceTimeout);
+    readings.whenReadOrSoon(() -> beside.runOnTimeout(readAndStop));
+  }
+
+  private void announceTimeout() {
+    events.timedOut(result(decide(null), lostBefore("its on-timeout script had ended")));
   }
 
   void kill() {
@@ -252,7 +271,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
   public void onBreach() {
     onOwnEnd();
     if (tree != null) {
-      tree.stop();
+      readings.thenKill(tree, tree::stop);
     }
   }
 
@@ -347,6 +366,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
   private void onOwnEnd() {
     if (!decided && interruption == Outcome.OUTCOME_UNSPECIFIED) {
       decided = true;
+      decidedAtMs = context.loop().nowMs();
       resultFile.look();
       Decision unchecked = decide(false, null, null);
       AttemptResult soFar = result(unchecked, NO_OUTPUT);
@@ -396,7 +416,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
   /** Only another attempt could use the last saves, so one that may yet pass does not wait. */
   private void afterSaves(boolean mayPass, Runnable then) {
     if (mayPass) {
-      saves.whenReportsAreRead(then);
+      readings.whenRead(then);
     } else {
       saves.whenPassedOn(then);
     }
@@ -404,7 +424,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
 
   private void readReports() {
     if (decided && reports.areUnread() && tree != null) {
-      reports.read(end, isPass(), this::checkFiles);
+      readings.readAtOwnEnd(end, decidedAtMs, isPass(), this::checkFiles);
     } else {
       checkFiles();
     }
@@ -415,7 +435,18 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
       conditions.checkFilesForExit(
           isPass(), loss -> afterSaves(isPass() && !isIncomplete(), () -> storeOutputs(loss)));
     } else {
-      saves.readReportsLast(() -> storeIfCancelled(decide(saves.loss())));
+      readings.readLast(tree, this::afterLastReading);
+    }
+  }
+
+  /** No pass follows our signal, but a failed case is no pass, whatever the exit code. */
+  private void afterLastReading() {
+    if (wanted && isPass() && saves.hasIgnoredSignal() && reports.showFailedCase()) {
+      interruption = Outcome.OUTCOME_UNSPECIFIED;
+      onOwnEnd();
+      readReports();
+    } else {
+      storeIfCancelled(decide(saves.loss()));
     }
   }
 
@@ -530,7 +561,14 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
     if (decided && wanted && isPass(decision) && decision.trouble() == null) {
       saves.discard();
     }
-    saves.whenPassedOn(() -> windUp(decision));
+    Runnable windUp = () -> saves.whenPassedOn(() -> windUp(decision));
+    // The servers raise the failures of an attempt that they record as failed, so that need not
+    // wait.
+    if (decided && (decision.trouble() != null || !wanted)) {
+      readings.whenSettled(windUp);
+    } else {
+      windUp.run();
+    }
   }
 
   private void windUp(Decision decision) {

@@ -235,6 +235,11 @@ public final class ProcessRunner implements Runner {
       }
 
       @Override
+      public void timedOut(AttemptResult ifLost) {
+        scheduler.execute(() -> events.timedOut(ifLost));
+      }
+
+      @Override
       public void storing(AttemptResult ifLost) {
         scheduler.execute(() -> events.storing(ifLost));
       }

@@ -3,7 +3,9 @@ package squall.worker.reports;
 import static squall.api.CaseState.CASE_STATE_PASSED;
 import static squall.api.CaseState.CASE_STATE_SKIPPED;
 
+import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import squall.api.Case;
 import squall.api.CaseNames;
 import squall.api.CaseReport;
+import squall.api.CaseState;
 import squall.api.Crashes;
 import squall.api.Lease;
 import squall.api.Limits;
@@ -57,6 +60,12 @@ public final class Debts {
   private final Set<OwedCase> savedSkips;
 
   private List<OwedCase> skipsNow = List.of();
+
+  /**
+   * Hashes of the cases that were skipped before the job was stopped for a timeout or by a user.
+   */
+  private Multiset<Integer> skipsBeforeStop = ImmutableMultiset.of();
+
   private long ownBytes;
   private int readings;
 
@@ -74,6 +83,17 @@ public final class Debts {
     OwedCase.Builder owed = Crashes.owed(Outcome.OUTCOME_FAILED).setKey(key).addIds(key);
     owed.getFailedBuilder().setName("(lost output)");
     return owed.build();
+  }
+
+  /** As of the last reading. */
+  public boolean showsFailedCase() {
+    return own.values().stream()
+        .anyMatch(it -> it.getKind() == Kind.KIND_UNSPECIFIED && showing.contains(it.getKey()));
+  }
+
+  /** The job is about to be stopped as a failure, and its tool may then skip the case that hung. */
+  void noteSkips(Reading reading) {
+    skipsBeforeStop = Failures.hashes(reading.cases, CaseState.CASE_STATE_SKIPPED);
   }
 
   /** Returns the failures that are new or have changed, and those that were taken back. */
@@ -286,7 +306,7 @@ public final class Debts {
     }
     judgement.applyTo(cases);
     if (Crashes.isOne(lease.getSpec(), outcome, exitCode, unjudged)) {
-      show(new Failures(lease, reading).crash(outcome), news);
+      show(new Failures(lease, reading).crash(outcome, skipsBeforeStop), news);
     }
     return news;
   }

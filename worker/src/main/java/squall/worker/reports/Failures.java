@@ -83,8 +83,12 @@ final class Failures {
     return all.stream().map(this::withKey).toList();
   }
 
-  /** For an attempt that has failed, though no case accounts for that. */
-  OwedCase crash(Outcome outcome) {
+  /**
+   * For an attempt that has failed, though no case accounts for that.
+   *
+   * @param skipsBeforeStop if we stopped it, a later run may repeat only these skips
+   */
+  OwedCase crash(Outcome outcome, Multiset<Integer> skipsBeforeStop) {
     OwedCase.Builder owed = Crashes.owed(outcome);
     reading.cutShort().stream()
         .map(Report::name)
@@ -92,7 +96,12 @@ final class Failures {
         .limit(MOST_CUT_REPORTS)
         .forEach(owed::addReports);
     owed.setNewPasses(reading.reports.containsValue(Reading.Ending.LACKS_CASES) ? 1 : 0);
-    remember(owed, withSalvaged(CASE_STATE_PASSED), withSalvaged(CASE_STATE_SKIPPED));
+    boolean wasStopped = outcome == Outcome.OUTCOME_TIMEOUT || outcome == Outcome.OUTCOME_ABORTED;
+    Multiset<Integer> skipped = withSalvaged(CASE_STATE_SKIPPED);
+    remember(
+        owed,
+        withSalvaged(CASE_STATE_PASSED),
+        wasStopped ? Multisets.intersection(skipped, skipsBeforeStop) : skipped);
     return withKey(owed);
   }
 
@@ -163,7 +172,7 @@ final class Failures {
     }
   }
 
-  private static Multiset<Integer> hashes(List<Found> cases, CaseState state) {
+  static Multiset<Integer> hashes(List<Found> cases, CaseState state) {
     return cases.stream()
         .filter(it -> it.is(state))
         .map(Found::hash)

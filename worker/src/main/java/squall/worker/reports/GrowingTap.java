@@ -5,6 +5,7 @@ import com.google.common.io.ByteSource;
 import java.io.IOException;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedOutputStream;
+import squall.api.Case;
 
 /**
  * Reads the whole lines of a TAP report that is still being written, each once. Only later lines
@@ -21,6 +22,26 @@ final class GrowingTap {
   GrowingTap(CaseSink ifPlain, CaseSink ifByProve) {
     asPlain = new TapStream("", ifPlain);
     asProve = new TapReader(ifByProve);
+  }
+
+  /** Whether a report that has ended is whole, with a last line that need have no end. */
+  static boolean isWhole(ByteSource report) throws IOException {
+    CaseSink unheard =
+        new CaseSink() {
+          @Override
+          public void add(Case.Builder found, Origin origin) {}
+
+          @Override
+          public void fail(String why) {}
+
+          @Override
+          public void onBrokenOff(String program, String message) {}
+        };
+    GrowingTap tap = new GrowingTap(unheard, unheard);
+    report.copyTo(tap.lines);
+    tap.lines.endLine();
+    tap.flush();
+    return tap.isWhole();
   }
 
   boolean isByProve() {

@@ -52,8 +52,14 @@ public record ReportFiles(
     this(lease, folder, wasGiven, _ -> false, beganMs, optional);
   }
 
-  /** Takes the file with the job's whole output, and a real folder that it must lie in. */
+  /** For a command that has exited by itself. */
   public Reading readInto(CaseList cases, Path root, Path output) throws IOException {
+    return readInto(cases, root, output, /* wasKilled= */ false);
+  }
+
+  /** Takes the file with all that the job has printed, and a real folder that it must lie in. */
+  public Reading readInto(CaseList cases, Path root, Path output, boolean wasKilled)
+      throws IOException {
     Set<ReportSource> seen = new HashSet<>();
     List<ReportSource> sources = sources();
     for (int number = 0; number < sources.size(); number++) {
@@ -61,11 +67,11 @@ public record ReportFiles(
       int place = number;
       Consumer<String> begin = path -> cases.begin(report(sources, place, path));
       if (!source.equals(OUTPUT)) {
-        readFiles(source, root, seen, begin, cases);
+        readFiles(source, root, seen, begin, cases, wasKilled);
       } else {
         begin.accept(source.place());
         LocalFile said = OutputFiles.inside(root, output, "its output");
-        if (!TapReader.read(bytes(said), said.path(), cases) && !optional) {
+        if (!TapReader.read(tap(said, wasKilled), said.path(), cases) && !optional) {
           failAsEmpty(cases, "its output holds no TAP report");
         }
       }
@@ -141,7 +147,8 @@ public record ReportFiles(
       Path root,
       Set<ReportSource> seen,
       Consumer<String> begin,
-      CaseList cases)
+      CaseList cases,
+      boolean wasKilled)
       throws IOException {
     OutputFiles found = new OutputFiles(folder, lease);
     try {
@@ -163,7 +170,7 @@ public record ReportFiles(
     for (LocalFile file : files) {
       if (seen.add(new ReportSource(source.isTap(), file.path()))) {
         begin.accept(file.path());
-        readFile(file, source.isTap(), cases);
+        readFile(file, source.isTap(), cases, wasKilled);
       }
     }
   }
@@ -182,16 +189,29 @@ public record ReportFiles(
     }
   }
 
-  private void readFile(LocalFile file, boolean isTap, CaseList cases) throws IOException {
+  private void readFile(LocalFile file, boolean isTap, CaseList cases, boolean wasKilled)
+      throws IOException {
     String name = "the report " + file.path();
     if (isStale(file)) {
       cases.fail(name + " is older than the job");
     } else if (!isTap) {
       JunitReader.read(bytes(file), name, cases);
-    } else if (!TapReader.read(bytes(file), name, cases)) {
+    } else if (!TapReader.read(tap(file, wasKilled), name, cases)) {
       cases.fail(name + " holds no TAP");
       cases.onCutShort(false);
     }
+  }
+
+  /**
+   * A crash cuts buffered output anywhere, and half a line may fail a case that does not exist. The
+   * crash itself is owed in its place.
+   */
+  private ByteSource tap(LocalFile file, boolean wasKilled) throws IOException {
+    ByteSource all = bytes(file);
+    long ended = optional ? TapLines.startOfUnendedFailure(all, file.bytes()) : file.bytes();
+    return ended < file.bytes() && (wasKilled || !GrowingTap.isWhole(all))
+        ? all.slice(0, ended)
+        : all;
   }
 
   /** The file's time of change allows for a clock that was set back. */

@@ -1,5 +1,7 @@
 package squall.worker.reports;
 
+import com.google.common.base.Ticker;
+import com.google.common.collect.Maps;
 import com.google.common.io.ByteSource;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -34,7 +36,14 @@ public final class ReportWatch {
   /** A TAP report is kept both ways, and a job with more cases fails anyway. */
   private static final long MOST_BYTES = 3L * Limits.STORED_CASES_BYTES;
 
+  /** A step that is slow is left out of a {@link #glance} for so many times as long as it took. */
+  public static final int RESTS_PER_READING = 9;
+
   private final Lease lease;
+  private final Ticker clock;
+  private final Rest listing = new Rest();
+  private final Rest weighing = new Rest();
+  private final Map<ReportSource, Rest> rests = new HashMap<>();
   private final Debts debts;
   private final UnaryOperator<String> mask;
   private final CaseTexts texts;
@@ -46,11 +55,18 @@ public final class ReportWatch {
   private List<Written> written = List.of();
   private boolean keepsCases;
   private boolean hasNews;
+  private boolean hasNewFailure;
+  private boolean notesSkips;
   private long keptBytes;
 
   /** Takes what blanks the job's secrets out of a text. */
   public ReportWatch(Lease lease, Debts debts, UnaryOperator<String> mask) {
+    this(lease, debts, mask, Ticker.systemTicker());
+  }
+
+  ReportWatch(Lease lease, Debts debts, UnaryOperator<String> mask, Ticker clock) {
     this.lease = lease;
+    this.clock = clock;
     this.debts = debts;
     this.mask = mask;
     texts = new CaseTexts(mask);
@@ -64,24 +80,68 @@ public final class ReportWatch {
    */
   public List<OwedCase> read(ReportFiles files, Path root, Path output, long outputBytes)
       throws IOException {
+    return read(files, root, output, outputBytes, /* mayRest= */ false);
+  }
+
+  /** The same, but it leaves out a large report that it has read lately, and not the others. */
+  public List<OwedCase> glance(ReportFiles files, Path root, Path output, long outputBytes)
+      throws IOException {
+    return listing.lasts()
+        ? List.of()
+        : read(files, root, output, outputBytes, /* mayRest= */ true);
+  }
+
+  /** The next reading has the skips that a timeout is to allow a later run. */
+  public void noteSkipsNext() {
+    keepCases();
+    hasNews = true;
+    notesSkips = true;
+  }
+
+  private List<OwedCase> read(
+      ReportFiles files, Path root, Path output, long outputBytes, boolean mayRest)
+      throws IOException {
+    boolean forSkips = notesSkips;
+    notesSkips = false;
+    long beganNs = clock.read();
     List<Written> now = files.list(root, output, outputBytes);
-    follow(now);
-    if (!keepsCases && reports.values().stream().anyMatch(Report::showsFailure)) {
-      keepsCases = true;
-      reports.clear();
-      follow(now);
+    listing.takeAfter(beganNs);
+    follow(now, mayRest);
+    if (!keepsCases && hasNewFailure) {
+      rests.keySet().removeAll(Maps.filterValues(reports, it -> it.failures() > 0).keySet());
+      keepCases();
+      follow(now, mayRest);
     }
     written = now;
-    if (!keepsCases || !hasNews) {
+    if (!keepsCases || !hasNews || (mayRest && !hasNewFailure && weighing.lasts())) {
       return List.of();
     }
+    return weigh(forSkips);
+  }
+
+  private void keepCases() {
+    if (!keepsCases) {
+      keepsCases = true;
+      reports.clear();
+    }
+  }
+
+  private List<OwedCase> weigh(boolean forSkips) {
+    long beganNs = clock.read();
     hasNews = false;
+    hasNewFailure = false;
     CaseList cases = new CaseList(mask);
-    for (Written one : now) {
+    for (Written one : written) {
       cases.begin(one.report());
       reportOf(one).replay(cases);
     }
-    return debts.take(cases.settle(false));
+    Reading reading = cases.settle(false);
+    if (forSkips) {
+      debts.noteSkips(reading);
+    }
+    List<OwedCase> news = debts.take(reading);
+    weighing.takeAfter(beganNs);
+    return news;
   }
 
   /** What a save carries, as of the last reading. Empty if that is more than a save can hold. */
@@ -106,25 +166,32 @@ public final class ReportWatch {
         .noneMatch(report::equals);
   }
 
-  private void follow(List<Written> now) throws IOException {
+  private void follow(List<Written> now, boolean mayRest) throws IOException {
     Set<ReportSource> gone = new LinkedHashSet<>(reports.keySet());
     now.forEach(it -> gone.remove(it.source()));
     gone.forEach(this::forget);
+    gone.forEach(rests::remove);
     for (Written one : now) {
       Report known = reports.get(one.source());
-      if (known != null && known.hasRead(one.file())) {
+      Rest rest = rests.computeIfAbsent(one.source(), _ -> new Rest());
+      if ((known != null && known.hasRead(one.file())) || (mayRest && rest.lasts())) {
         continue;
       }
       hasNews = true;
+      long beganNs = clock.read();
       try {
         if (known != null && !known.canReadOn(one.file())) {
           forget(one.source());
         }
-        reportOf(one).read(one.file());
+        Report report = reportOf(one);
+        int failuresBefore = report.failures();
+        report.read(one.file());
+        hasNewFailure |= report.failures() > failuresBefore;
       } catch (IOException e) {
         forget(one.source());
         throw e;
       }
+      rest.takeAfter(beganNs);
     }
   }
 
@@ -136,6 +203,21 @@ public final class ReportWatch {
     Report report = reports.remove(source);
     keptBytes -= report == null ? 0 : report.plain.bytes + report.byProve.bytes;
     hasNews = true;
+  }
+
+  /** Keeps one step to a tenth of the time. */
+  private final class Rest {
+    private long beganNs;
+    private long lengthNs;
+
+    void takeAfter(long stepBeganNs) {
+      beganNs = clock.read();
+      lengthNs = RESTS_PER_READING * (beganNs - stepBeganNs);
+    }
+
+    boolean lasts() {
+      return lengthNs > 0 && clock.read() - beganNs < lengthNs;
+    }
   }
 
   /** One file, until it is written anew. */
@@ -173,10 +255,10 @@ public final class ReportWatch {
       lastRead = file;
     }
 
-    boolean showsFailure() {
+    int failures() {
       Recording subtests = new Recording();
       tap.showFailedSubtests(subtests);
-      return subtests.anyFailed || (tap.isByProve() ? byProve : plain).anyFailed;
+      return subtests.failures + (tap.isByProve() ? byProve : plain).failures;
     }
 
     void replay(CaseList cases) {
@@ -192,13 +274,13 @@ public final class ReportWatch {
   /** What a reader has found. A report that is being written may be at fault in any way. */
   private final class Recording implements CaseSink {
     final List<Consumer<CaseSink>> calls = new ArrayList<>();
-    boolean anyFailed;
+    int failures;
     long bytes;
 
     @Override
     public void add(Case.Builder found, Origin origin) {
       boolean failed = found.getState() == CaseState.CASE_STATE_FAILED;
-      anyFailed |= failed;
+      failures += failed ? 1 : 0;
       if (keepsCases) {
         Case kept = brief(found, failed);
         keep(kept.getSerializedSize(), sink -> sink.add(kept.toBuilder(), origin));
@@ -210,20 +292,20 @@ public final class ReportWatch {
 
     @Override
     public void onBrokenOff(String program, String message) {
-      anyFailed = true;
+      failures++;
       String said = texts.line(message, CaseTexts.MESSAGE_CHARS);
       keep(program.length() + said.length(), sink -> sink.onBrokenOff(program, said));
     }
 
     @Override
     public void onFailedSubtest(Case.Builder found) {
-      anyFailed = true;
+      failures++;
     }
 
     @Override
     public void onSalvaged(Case.Builder found) {
       if (found.getState() == CaseState.CASE_STATE_FAILED) {
-        anyFailed = true;
+        failures++;
         Case kept = brief(found, false);
         keep(kept.getSerializedSize(), sink -> sink.onSalvaged(kept.toBuilder()));
       }

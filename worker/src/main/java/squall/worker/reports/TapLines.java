@@ -2,7 +2,10 @@ package squall.worker.reports;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.io.ByteSource;
+import com.google.common.primitives.Bytes;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.io.OutputStream;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -23,6 +26,19 @@ final class TapLines extends OutputStream {
 
   TapLines(Consumer<String> visitor) {
     this.visitor = visitor;
+  }
+
+  /** Where its last line begins, if that tells of a failure and has no end. Otherwise its size. */
+  static long startOfUnendedFailure(ByteSource report, long size) throws IOException {
+    long from = Math.max(0, size - LINE_BYTES);
+    byte[] last = report.slice(from, size - from).read();
+    int start =
+        1 + Math.max(Bytes.lastIndexOf(last, (byte) '\n'), Bytes.lastIndexOf(last, (byte) '\r'));
+    String line =
+        UNSEEN.matcher(new String(last, start, last.length - start, UTF_8)).replaceAll("");
+    return (start > 0 || from == 0) && line.stripLeading().startsWith("not ok")
+        ? from + start
+        : size;
   }
 
   @Override

@@ -179,6 +179,11 @@ public abstract class Bench {
     }
 
     @Override
+    public void timedOut(AttemptResult verdict) {
+      ifLost = verdict;
+    }
+
+    @Override
     public void owes(OwedCases added) {
       assertThat(added.getSerializedSize()).isLessThanOrEqualTo(Limits.OWED_REPORT_BYTES);
       owed.add(added.getCasesList());

@@ -179,19 +179,21 @@ class OutputsTest extends Bench {
   @Test
   void aLogThatTheDiskCutIsNotTakenForWhole() {
     Output output = Output.withoutSecrets();
-    output.copyTo(
+    OutputStream full =
         new OutputStream() {
           @Override
           public void write(int ignored) throws IOException {
             throw new IOException("No space left on device");
           }
-        });
+        };
+    output.copyTo(full);
+    output.copyOwnTo(full);
 
     output.write(new byte[1], 1);
     output.finish();
 
     assertThat(output.copyFailure()).contains("No space");
-    assertThat(output.isCopiedWhole()).isFalse();
+    assertThat(output.isOwnCopiedWhole()).isFalse();
   }
 
   @Test

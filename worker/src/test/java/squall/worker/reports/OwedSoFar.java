@@ -29,7 +29,12 @@ public final class OwedSoFar {
 
   /** For a lease that follows an attempt which has failed. */
   public synchronized OwedCases recorded() {
-    return new OwedSoFar().add(List.copyOf(byKey.values()), Standing.STANDING_RECORDED).asSent();
+    OwedSoFar raised = new OwedSoFar();
+    for (OwedCase one : byKey.values()) {
+      raised.add(
+          List.of(one), one.getAfterSignal() ? one.getStanding() : Standing.STANDING_RECORDED);
+    }
+    return raised.asSent();
   }
 
   /** For one that follows a hand-back or a loss. */

@@ -2,11 +2,13 @@ package squall.worker.reports;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Ticker;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -47,6 +49,35 @@ class ReportWatchTest {
         .containsExactly("adc");
     assertThat(save("a.tap", "not ok - adc\nnot ok - bus # TODO\nnot ok - crc\n"))
         .containsExactly("adc", "crc");
+  }
+
+  @Test
+  void aReportThatIsSlowToReadRestsAndHoldsUpNoOther() throws IOException {
+    AtomicLong nowNs = new AtomicLong();
+    Ticker clock =
+        new Ticker() {
+          @Override
+          public long read() {
+            return nowNs.get();
+          }
+        };
+    UnaryOperator<String> slowly =
+        text -> {
+          nowNs.addAndGet(text.equals("vectors") ? 10 : 0);
+          return text;
+        };
+    watch = new ReportWatch(lease.build(), debts, slowly, clock);
+    write("large.tap", "not ok - vectors\n");
+    list.add(watch.glance(files(), dir, dir, 0), Standing.STANDING_SHOWN);
+
+    write("large.tap", "not ok - vectors\nnot ok - soak\n");
+    write("small.tap", "not ok - crc\n");
+    list.add(watch.glance(files(), dir, dir, 0), Standing.STANDING_SHOWN);
+    assertThat(list.names()).containsExactly("vectors", "crc");
+
+    nowNs.addAndGet(1_000);
+    list.add(watch.glance(files(), dir, dir, 0), Standing.STANDING_SHOWN);
+    assertThat(list.names()).containsExactly("vectors", "crc", "soak");
   }
 
   @Test

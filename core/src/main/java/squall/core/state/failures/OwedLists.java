@@ -144,7 +144,7 @@ public final class OwedLists {
   }
 
   /**
-   * An attempt has failed, so all that it showed is the job's own.
+   * An attempt has failed, so all that it showed before any signal of ours is the job's own.
    *
    * @param failure how its command ended, perhaps under an earlier lease
    * @param countsCrash its machine is not known to have been at fault
@@ -156,6 +156,7 @@ public final class OwedLists {
         it ->
             (it.getEpoch() == job.epoch() || it.getEpoch() == report.getEpoch())
                 && it.getEpoch() != 0
+                && !it.getAfterSignal()
                 && (countsCrash || it.getKind() != Kind.KIND_CRASH);
     change(
         job.batch.id,

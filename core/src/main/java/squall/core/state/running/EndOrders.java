@@ -9,6 +9,7 @@ import squall.core.model.Codecs;
 import squall.core.model.Store;
 import squall.core.state.TableKeys;
 import squall.core.state.batch.Batch;
+import squall.core.state.failures.ProvisionalResults;
 
 /**
  * Users' orders to end running attempts. Only a lease's holder can carry one out, so each answer to
@@ -16,9 +17,11 @@ import squall.core.state.batch.Batch;
  */
 public final class EndOrders {
   private final Store store;
+  private final ProvisionalResults provisionals;
 
   public EndOrders(Store store) {
     this.store = store;
+    provisionals = new ProvisionalResults(store);
   }
 
   public @Nullable EndOrder of(Started job) {
@@ -28,12 +31,11 @@ public final class EndOrders {
   }
 
   /** Whether such an order would apply to the job now. One whose command has ended takes none. */
-  public static boolean applies(EndOrder.KindCase kind, Started job) {
+  public boolean applies(EndOrder.KindCase kind, Started job) {
     return job.isRunning()
-        && !job.hasProvisionalResult()
         && switch (kind) {
-          case REQUEUE -> !job.batch.spec().getAtMostOnce();
-          case FAIL -> true;
+          case REQUEUE -> !job.hasProvisionalResult() && !job.batch.spec().getAtMostOnce();
+          case FAIL -> !job.hasProvisionalResult() || provisionals.of(job).getStillRuns();
           case KIND_NOT_SET -> false;
         };
   }

@@ -48,6 +48,11 @@ public record JobFolder(Path root) {
     return exchange().resolve("output");
   }
 
+  /** What the job itself has printed, if that is its report. */
+  public Path tap() {
+    return exchange().resolve("tap");
+  }
+
   /** When it was made, by its file system's clock. Ask before the job starts. */
   public long madeMs() throws IOException {
     return Files.getLastModifiedTime(tmp()).toMillis();
@@ -69,10 +74,13 @@ public record JobFolder(Path root) {
     }
     // Nothing else could ever read the whole output.
     if (!lease.getSpec().getFinallyScript().isEmpty()
-        || lease.getSpec().getReportsList().contains(ReportSource.OUTPUT)
         || lease.getSpec().getKeepLog() != KeepLog.KEEP_LOG_UNSPECIFIED) {
       output.copyTo(Files.newOutputStream(output(), StandardOpenOption.CREATE_NEW));
       user.give(output());
+    }
+    if (lease.getSpec().getReportsList().contains(ReportSource.OUTPUT)) {
+      output.copyOwnTo(Files.newOutputStream(tap(), StandardOpenOption.CREATE_NEW));
+      user.give(tap());
     }
     user.give(exchange());
     user.giveAlone(root);

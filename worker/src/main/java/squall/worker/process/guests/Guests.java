@@ -100,7 +100,7 @@ public final class Guests {
 
     start(
         List.of("/bin/sh", "-c", text),
-        site.output,
+        site.output.beside(site.newSecrets()),
         Supervisor.Wiring.USUAL,
         tree -> script = tree,
         _ -> {

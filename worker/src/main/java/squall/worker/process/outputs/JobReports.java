@@ -20,6 +20,7 @@ import squall.api.CaseReport;
 import squall.api.CaseReports;
 import squall.api.FileTimes;
 import squall.api.Lease;
+import squall.api.Outcome;
 import squall.api.OwedCase;
 import squall.api.ReportSource;
 import squall.api.SavedFailures;
@@ -47,7 +48,7 @@ public final class JobReports {
   private static final long CLOCK_SKEW_MS = 60_000;
 
   /** Each may take tens of megabytes, and all of a machine's jobs may end together. */
-  private static final Semaphore READERS = new Semaphore(4);
+  private static final Semaphore READERS = new Semaphore(4, /* fair= */ true);
 
   /** A running job may remove a file just as it is found. */
   private static final int TRIES_WHILE_RUNNING = 3;
@@ -59,6 +60,7 @@ public final class JobReports {
   private Set<Stamp> shipped = Set.of();
   private Iterable<CopiedReports.Given> given = List.of();
   private volatile Set<String> copies = Set.of();
+  private volatile boolean showsFailedCase;
   private long madeMs;
   private boolean owesLostOutput;
   private @Nullable CaseReport report;
@@ -72,6 +74,14 @@ public final class JobReports {
    * @param carried by a save. It is empty if that has no room for it
    */
   record SoFar(List<OwedCase> news, Optional<SavedFailures> carried) {}
+
+  /** Why the reports of a running job are read. With none, a large one may be left to rest. */
+  enum Purpose {
+    EXACT,
+    SAVE,
+    /** It has timed out or was failed, and a later run may skip only what it has skipped so far. */
+    SKIPS
+  }
 
   /** Shows a shipped file under any name, since no write of the job's can leave its time. */
   private record Stamp(long bytes, long writtenNs) {}
@@ -114,6 +124,11 @@ public final class JobReports {
     return report != null && CaseReports.fails(report);
   }
 
+  /** As of the last reading of a job that has come to no end of its own. */
+  public boolean showFailedCase() {
+    return showsFailedCase;
+  }
+
   public boolean skipAll() {
     return report != null
         && report.getCounts().getPassed() == 0
@@ -139,25 +154,22 @@ public final class JobReports {
   }
 
   /**
-   * Runs a task once they are read, for a command that has come to its own end.
+   * Reads them for a command that has come to its own end, and gives a task the news.
    *
    * @param decisive it has not failed. Otherwise their faults would only hide its own last words
    */
-  public void read(ProcessTree.Result end, boolean decisive, Runnable then) {
+  void read(ProcessTree.Result end, boolean decisive, Consumer<List<OwedCase>> then) {
     Consumer<Findings> keep =
         found -> {
           report = found.report();
           longList = found.longList();
-          // A shutdown may yet void this end. If it counts, the servers raise their standing.
-          failures.add(found.news(), Integer.MAX_VALUE);
-          failures.sendInDoubt();
           if (!found.failedCases().isEmpty()) {
             site.output.note(found.failedCases());
           }
           if (decisive && trouble == null && !found.report().getProblem().isEmpty()) {
             site.output.note("the job has failed, as " + found.report().getProblem() + ".");
           }
-          then.run();
+          then.accept(found.news());
         };
     site.context
         .transfers()
@@ -183,14 +195,15 @@ public final class JobReports {
   }
 
   private boolean isOutputLost() {
-    return site.spec.getReportsList().contains(ReportSource.OUTPUT) && !site.output.isCopiedWhole();
+    return site.spec.getReportsList().contains(ReportSource.OUTPUT)
+        && !site.output.isOwnCopiedWhole();
   }
 
   /** On another thread, like all below. */
-  SoFar readSoFar(long outputBytes, boolean forSave) throws IOException {
+  SoFar readSoFar(long outputBytes, Set<Purpose> purposes) throws IOException {
     for (int tries = 1; ; tries++) {
       try {
-        return inTurn(() -> follow(requireNonNull(watch), outputBytes, forSave));
+        return inTurn(() -> follow(requireNonNull(watch), outputBytes, purposes));
       } catch (IOException | UncheckedIOException e) {
         if (tries == TRIES_WHILE_RUNNING) {
           throw e;
@@ -199,10 +212,21 @@ public final class JobReports {
     }
   }
 
-  private SoFar follow(ReportWatch own, long outputBytes, boolean forSave) throws IOException {
-    var news = own.read(files(true), site.folder.root(), site.folder.output(), outputBytes);
+  private SoFar follow(ReportWatch own, long outputBytes, Set<Purpose> purposes)
+      throws IOException {
+    if (purposes.contains(Purpose.SKIPS)) {
+      own.noteSkipsNext();
+    }
+    var news =
+        purposes.isEmpty()
+            ? own.glance(files(true), site.folder.root(), site.folder.tap(), outputBytes)
+            : own.read(files(true), site.folder.root(), site.folder.tap(), outputBytes);
+    showsFailedCase = requireNonNull(debts).showsFailedCase();
     return new SoFar(
-        news, forSave ? own.forSave() : Optional.of(SavedFailures.getDefaultInstance()));
+        news,
+        purposes.contains(Purpose.SAVE)
+            ? own.forSave()
+            : Optional.of(SavedFailures.getDefaultInstance()));
   }
 
   private Findings readAll(ProcessTree.Result end) throws IOException {
@@ -211,8 +235,10 @@ public final class JobReports {
     for (String path : copies) {
       cases.fail("the report " + path + " is a copy of an earlier run's, which came with the job");
     }
+    boolean wasKilled =
+        end.outcome() != Outcome.OUTCOME_UNSPECIFIED || CaseReports.isCrash(end.exitCode());
     Reading reading =
-        files(!end.succeeded()).readInto(cases, site.folder.root(), site.folder.output());
+        files(!end.succeeded()).readInto(cases, site.folder.root(), site.folder.tap(), wasKilled);
     var news = requireNonNull(debts).judge(cases, reading, end.outcome(), end.exitCode());
     return new Findings(
         cases.report(), cases.failedCases(), cases.isLong() ? cases.encode() : null, news);
@@ -223,7 +249,7 @@ public final class JobReports {
       return Iterables.isEmpty(given)
           ? Set.of()
           : CopiedReports.among(
-              files(true).junitFiles(site.folder.root(), site.folder.output()), given);
+              files(true).junitFiles(site.folder.root(), site.folder.tap()), given);
     } catch (OutputFiles.Unfit | AccessDeniedException _) {
       // The reading of the reports will say so.
       return Set.of();

@@ -12,13 +12,15 @@ import squall.worker.OutputEnd;
 
 /**
  * An attempt's output, with secrets masked: its tail in memory, and on request all of it in a file.
- * The event loop writes it, and any thread may read the tail.
+ * The job's own bytes may go to a second file, without our notes or what its scripts print. The
+ * event loop writes it, and any thread may read the tail.
  */
 public final class Output {
   /** Past this the file gets only the tail, once the job has ended. */
   static final long FILE_BYTES = 1L << 30;
 
   private static final byte[] NOTHING = new byte[0];
+  private static final String CUT = "\nsquall: output beyond 1 GiB was cut. Its end follows.\n";
 
   private final Secrets secrets;
 
@@ -28,12 +30,24 @@ public final class Output {
   private String saidOnce = "";
   private int length;
   private long totalBytes;
-  private @Nullable OutputStream file;
-  private long fileBytes;
-  private @Nullable String copyFailure;
+  private final Copy whole = new Copy("output file");
+  private final Copy own = new Copy("copy of the output that is read as TAP");
+
+  /** Takes all that this is given. */
+  private final @Nullable Output host;
 
   public Output(Secrets secrets) {
+    this(secrets, null);
+  }
+
+  private Output(Secrets secrets, @Nullable Output host) {
     this.secrets = secrets;
+    this.host = host;
+  }
+
+  /** For a script that prints beside the job. Each stream needs a mask of its own. */
+  public Output beside(Secrets itsOwn) {
+    return new Output(itsOwn, this);
   }
 
   public static Output withoutSecrets() {
@@ -45,34 +59,47 @@ public final class Output {
   }
 
   public synchronized void copyTo(OutputStream wholeOutput) {
-    file = wholeOutput;
+    whole.file = wholeOutput;
   }
 
-  /** Whether the file has all of it. */
-  public synchronized boolean isCopiedWhole() {
-    return fileBytes < FILE_BYTES && copyFailure == null;
+  /** Only what the job itself prints goes there. */
+  public synchronized void copyOwnTo(OutputStream ownOutput) {
+    own.file = ownOutput;
   }
 
-  /** Why the file lacks more than what is past its limit, if it does. */
+  /** Whether that second file has all of it. */
+  public synchronized boolean isOwnCopiedWhole() {
+    return own.bytes < FILE_BYTES && own.failure == null;
+  }
+
+  /** Why the first file lacks more than what is past its limit, if it does. */
   public synchronized @Nullable String copyFailure() {
-    return copyFailure;
+    return whole.failure;
   }
 
-  synchronized long totalBytes() {
-    return totalBytes;
+  synchronized long ownBytes() {
+    return own.bytes;
   }
 
   public synchronized void write(byte[] bytes, int count) {
     if (secrets.isEmpty()) {
-      keep(bytes, count);
+      keepOwn(bytes, count);
     } else {
-      keep(secrets.mask(bytes, count, false));
+      byte[] safe = secrets.mask(bytes, count, false);
+      keepOwn(safe, safe.length);
+    }
+  }
+
+  /** The writer has gone, so what might have been the start of a secret is none. */
+  public synchronized void flush() {
+    if (!secrets.isEmpty()) {
+      byte[] rest = secrets.mask(NOTHING, 0, true);
+      keepOwn(rest, rest.length);
     }
   }
 
   /** Adds a line of the worker's own. */
   public synchronized void note(String sentence) {
-    flush();
     boolean midLine = length > 0 && recent[length - 1] != '\n';
     keep(((midLine ? "\n" : "") + "squall: " + secrets.mask(sentence) + "\n").getBytes(UTF_8));
   }
@@ -85,18 +112,11 @@ public final class Output {
     }
   }
 
-  /** Ends the stream, and closes the file. More may still be added to the tail. */
+  /** Ends the stream, and closes the files. More may still be added to the tail. */
   public synchronized void finish() {
     flush();
-    try (OutputStream closing = file) {
-      file = null;
-      if (closing != null && copyFailure == null && fileBytes > FILE_BYTES) {
-        closing.write("\nsquall: output beyond 1 GiB was cut. Its end follows.\n".getBytes(UTF_8));
-        closing.write(tail().getBytes(UTF_8));
-      }
-    } catch (IOException e) {
-      onCopyFailed(e);
-    }
+    own.close(NOTHING);
+    whole.close(whole.bytes > FILE_BYTES ? (CUT + tail()).getBytes(UTF_8) : NOTHING);
   }
 
   /** The end of the output as text, within the servers' limit. */
@@ -133,17 +153,20 @@ public final class Output {
     return start;
   }
 
-  private void flush() {
-    if (!secrets.isEmpty()) {
-      keep(secrets.mask(NOTHING, 0, true));
-    }
+  private void keepOwn(byte[] bytes, int count) {
+    keep(bytes, count);
+    own.add(bytes, count);
   }
 
   private void keep(byte[] bytes) {
     keep(bytes, bytes.length);
   }
 
-  private void keep(byte[] bytes, int count) {
+  private synchronized void keep(byte[] bytes, int count) {
+    if (host != null) {
+      host.keep(bytes, count);
+      return;
+    }
     // One byte more than the tail, so that a cut at its start is known to be one.
     int wanted = Limits.OUTPUT_BYTES + 1;
     int kept = Math.min(count, wanted);
@@ -157,22 +180,45 @@ public final class Output {
     System.arraycopy(bytes, count - kept, recent, length, kept);
     length += kept;
     totalBytes += count;
-    copy(bytes, count);
+    whole.add(bytes, count);
   }
 
-  private void copy(byte[] bytes, int count) {
-    try {
-      if (file != null && copyFailure == null && fileBytes < FILE_BYTES) {
-        file.write(bytes, 0, (int) Math.min(count, FILE_BYTES - fileBytes));
-      }
-      fileBytes += count;
-    } catch (IOException e) {
-      onCopyFailed(e);
+  /** A file that may be wanted. */
+  private final class Copy {
+    final String name;
+    @Nullable OutputStream file;
+    long bytes;
+    @Nullable String failure;
+
+    Copy(String name) {
+      this.name = name;
     }
-  }
 
-  private void onCopyFailed(IOException e) {
-    copyFailure = String.valueOf(e.getMessage());
-    note("the output file is incomplete: " + copyFailure);
+    void add(byte[] more, int count) {
+      try {
+        if (file != null && failure == null && bytes < FILE_BYTES) {
+          file.write(more, 0, (int) Math.min(count, FILE_BYTES - bytes));
+        }
+        bytes += count;
+      } catch (IOException e) {
+        onFailed(e);
+      }
+    }
+
+    void close(byte[] last) {
+      try (OutputStream closing = file) {
+        file = null;
+        if (closing != null && failure == null && last.length > 0) {
+          closing.write(last);
+        }
+      } catch (IOException e) {
+        onFailed(e);
+      }
+    }
+
+    private void onFailed(IOException e) {
+      failure = String.valueOf(e.getMessage());
+      note("the " + name + " is incomplete: " + failure);
+    }
   }
 }

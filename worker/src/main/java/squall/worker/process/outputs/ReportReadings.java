@@ -1,11 +1,15 @@
 package squall.worker.process.outputs;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.partitioningBy;
 
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import squall.api.OwedCase;
 import squall.api.SavedFailures;
@@ -13,12 +17,18 @@ import squall.worker.Runner;
 import squall.worker.linux.EventLoop;
 import squall.worker.process.JobSite;
 import squall.worker.process.StoreNotes;
+import squall.worker.process.outputs.JobReports.Purpose;
 import squall.worker.process.saves.SaveNotes;
 import squall.worker.process.tree.ProcessTree;
+import squall.worker.reports.ReportWatch;
 
 /**
  * Decides when a running attempt's reports are read: every few seconds, at each save, before we
  * signal the job, and once its processes have gone. Lives on the event loop.
+ *
+ * <p>A failure's standing follows from the reading that first showed it, however the attempt ends.
+ * It is the job's own unless a signal of ours came before that reading, or a TERM to all processes
+ * within a second after it.
  */
 public final class ReportReadings {
   /**
@@ -36,8 +46,7 @@ public final class ReportReadings {
   /** By then a tool has written its placeholder. */
   private static final int READINGS_FOR_PLACEHOLDER = 400;
 
-  /** Large reports and wide globs are read less often. */
-  private static final int RESTS_PER_READING = 9;
+  private static final int NEVER = Integer.MAX_VALUE;
 
   /** A job that keeps rewriting a large report and saving shares a reading among its saves. */
   private static final long MOST_REST_BEFORE_SAVE_MS = 500;
@@ -56,15 +65,17 @@ public final class ReportReadings {
   /** The reading for {@link #latest} has yet to begin. */
   private boolean isDue;
 
-  private boolean isForSave;
+  private final Set<Purpose> purposes = EnumSet.noneOf(Purpose.class);
   private int begun;
 
   /** We signalled the job after the reading with this number was asked for. */
-  private int lastUndisturbed = Integer.MAX_VALUE;
+  private int lastUndisturbed = NEVER;
+
+  /** Completes once no failure waits to be confirmed. */
+  private CompletableFuture<?> settled = completedFuture(true);
 
   private String obstacle = "";
   private long outputBytes;
-  private long tookMs;
   private boolean reading;
   private boolean hurried;
   private boolean resting;
@@ -80,7 +91,7 @@ public final class ReportReadings {
 
   /** Completes on the loop, with nothing if the reports could not be read. */
   public CompletableFuture<Optional<ForSave>> forSave(@Nullable ProcessTree tree) {
-    isForSave = true;
+    purposes.add(Purpose.SAVE);
     ask(tree);
     return latest;
   }
@@ -92,10 +103,24 @@ public final class ReportReadings {
 
   /** We are about to signal the job, which may cause the failures that later readings find. */
   public void beforeSignal(@Nullable ProcessTree tree) {
-    if (tree != null && reports.areUnread()) {
-      resting = false;
+    if (tree != null && tree.rootLives() && reports.areUnread() && lastUndisturbed == NEVER) {
       lastUndisturbed = begun + 1;
-      ask(tree);
+      askAtOnce(tree, Purpose.EXACT);
+    }
+  }
+
+  /** The job has plainly ignored our signal, and runs on. */
+  public void onSignalIgnored() {
+    lastUndisturbed = NEVER;
+    settleIn(Runner.SHUTDOWN_RACE_MS, begun);
+  }
+
+  /**
+   * It has timed out or was failed. What is done to it next may make it skip the case that hung.
+   */
+  public void onFailed(ProcessTree tree) {
+    if (lastUndisturbed == NEVER) {
+      askAtOnce(tree, Purpose.SKIPS);
     }
   }
 
@@ -114,36 +139,62 @@ public final class ReportReadings {
     return obstacle;
   }
 
-  /** Lets the readings end first, so that they find no failure that the kill has caused. */
-  public void thenKill(Runnable kill) {
-    if (latest.isDone()) {
-      kill.run();
-    } else {
-      var ready = latest.copy();
-      var _ = ready.thenRun(() -> loop.execute(kill));
+  /** Reads them first, so that no failure which the kill causes is taken for the job's own. */
+  public void thenKill(@Nullable ProcessTree tree, Runnable kill) {
+    beforeSignal(tree);
+    whenReadOrSoon(kill);
+  }
+
+  public void whenReadOrSoon(Runnable task) {
+    var ready = latest.copy();
+    when(ready, task);
+    if (!ready.isDone()) {
       loop.schedule(MOST_WAIT_BEFORE_KILL_MS, () -> ready.complete(Optional.empty()));
     }
   }
 
   public void whenRead(Runnable task) {
-    if (latest.isDone()) {
-      task.run();
-    } else {
-      var _ = latest.thenRun(() -> loop.execute(task));
-    }
+    when(latest, task);
   }
 
-  /** For a job that we have stopped, once its processes have gone. Then it runs the task. */
-  public void readLast(ProcessTree tree, Runnable task) {
-    int undisturbed = Math.min(lastUndisturbed, begun);
-    lastUndisturbed = undisturbed;
-    ask(tree);
+  /** Runs a task once all that was read has been sent with its last standing. */
+  public void whenSettled(Runnable task) {
+    when(failures.holdsAny() ? settled : completedFuture(true), task);
+  }
+
+  /** For a job with no end of its own, once its processes have gone. Then it runs the task. */
+  public void readLast(@Nullable ProcessTree tree, Runnable task) {
     whenRead(
         () -> {
-          settle(undisturbed);
-          failures.sendInDoubt();
-          task.run();
+          if (tree != null) {
+            askAtOnce(tree, Purpose.EXACT);
+          }
+          whenRead(lastUndisturbed == NEVER ? () -> whenSettled(task) : task);
         });
+  }
+
+  /**
+   * The same for one that came to its own end at that time of the loop.
+   *
+   * @param decisive as in {@link JobReports#read}
+   */
+  public void readAtOwnEnd(ProcessTree.Result end, long atMs, boolean decisive, Runnable task) {
+    Consumer<List<OwedCase>> hold =
+        news -> {
+          var areCrashes = news.stream().collect(partitioningBy(ReportReadings::isCrash));
+          failures.add(areCrashes.getOrDefault(false, List.of()), ++begun, lastUndisturbed);
+          failures.sendInDoubt();
+          failures.sendCrashes(areCrashes.getOrDefault(true, List.of()));
+          if (lastUndisturbed == NEVER) {
+            settleIn(atMs + Runner.SHUTDOWN_RACE_MS - loop.nowMs(), begun);
+          }
+          task.run();
+        };
+    whenRead(() -> reports.read(end, decisive, hold));
+  }
+
+  private static boolean isCrash(OwedCase owed) {
+    return owed.getKind() == OwedCase.Kind.KIND_CRASH;
   }
 
   /** The job is on its way out. */
@@ -152,13 +203,20 @@ public final class ReportReadings {
     advance();
   }
 
+  private void when(CompletableFuture<?> ready, Runnable task) {
+    if (ready.isDone()) {
+      task.run();
+    } else {
+      var _ = ready.thenRun(() -> loop.execute(task));
+    }
+  }
+
   private void watch(ProcessTree tree, boolean owesPlaceholder) {
-    long inMs = owesPlaceholder && begun < READINGS_FOR_PLACEHOLDER ? FOR_PLACEHOLDER_MS : EVERY_MS;
     loop.schedule(
-        Math.max(inMs, RESTS_PER_READING * tookMs),
+        owesPlaceholder && begun < READINGS_FOR_PLACEHOLDER ? FOR_PLACEHOLDER_MS : EVERY_MS,
         () -> {
-          if (!hurried) {
-            if (latest.isDone()) {
+          if (!tree.isGone()) {
+            if (!isDue) {
               ask(tree);
             }
             watch(tree, owesPlaceholder);
@@ -166,12 +224,18 @@ public final class ReportReadings {
         });
   }
 
+  private void askAtOnce(ProcessTree tree, Purpose purpose) {
+    resting = false;
+    purposes.add(purpose);
+    ask(tree);
+  }
+
   private void ask(@Nullable ProcessTree tree) {
     if (reports.areUnread()) {
       if (tree != null) {
         tree.drainOutput();
       }
-      outputBytes = site.output.totalBytes();
+      outputBytes = site.output.ownBytes();
       latest = isDue ? latest : new CompletableFuture<>();
       isDue = true;
       if (tree != null) {
@@ -186,16 +250,16 @@ public final class ReportReadings {
     }
     var result = latest;
     long cut = outputBytes;
-    boolean saves = isForSave;
+    Set<Purpose> wanted = Set.copyOf(purposes);
     int number = ++begun;
     long beganMs = loop.nowMs();
     isDue = false;
-    isForSave = false;
+    purposes.clear();
     reading = true;
     site.context
         .transfers()
         .start(
-            () -> reports.readSoFar(cut, saves),
+            () -> reports.readSoFar(cut, wanted),
             found -> {
               hold(found.news(), number);
               obstacle = found.carried().isPresent() ? obstacle : SaveNotes.TOO_MANY_CASES;
@@ -206,23 +270,31 @@ public final class ReportReadings {
             e -> {
               obstacle = StoreNotes.reason(e);
               reports.oweLostOutput();
+              hold(List.of(), number);
               onRead(beganMs, () -> result.complete(Optional.empty()));
             });
   }
 
   /** A shutdown may kill a test, and its suite report that, before the worker hears of it. */
   private void hold(List<OwedCase> news, int number) {
-    failures.add(news, number);
+    failures.add(news, number, lastUndisturbed);
     if (number > lastUndisturbed) {
       settle(lastUndisturbed);
       failures.sendInDoubt();
-    } else if (!news.isEmpty() || number == lastUndisturbed) {
+    } else if (!news.isEmpty()) {
+      settleIn(Runner.SHUTDOWN_RACE_MS, number);
+    }
+  }
+
+  private void settleIn(long ms, int number) {
+    if (failures.holdsAny()) {
+      CompletableFuture<Boolean> done = new CompletableFuture<>();
+      settled = CompletableFuture.allOf(settled, done);
       loop.schedule(
-          Runner.SHUTDOWN_RACE_MS,
+          Math.max(0, ms),
           () -> {
-            if (reports.areUnread()) {
-              settle(number);
-            }
+            settle(number);
+            done.complete(true);
           });
     }
   }
@@ -237,9 +309,9 @@ public final class ReportReadings {
 
   private void onRead(long beganMs, Runnable tell) {
     reading = false;
-    tookMs = loop.nowMs() - beganMs;
     resting = true;
-    loop.schedule(Math.min(MOST_REST_BEFORE_SAVE_MS, RESTS_PER_READING * tookMs), this::onRested);
+    long restMs = ReportWatch.RESTS_PER_READING * (loop.nowMs() - beganMs);
+    loop.schedule(Math.min(MOST_REST_BEFORE_SAVE_MS, restMs), this::onRested);
     tell.run();
     advance();
   }

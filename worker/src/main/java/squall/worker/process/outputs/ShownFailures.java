@@ -28,8 +28,12 @@ final class ShownFailures {
     this.servers = servers;
   }
 
-  /** Holds what a reading has found, until one of the next two methods. */
-  void add(List<OwedCase> news, int reading) {
+  /**
+   * Holds what a reading has found, until one of the next two methods.
+   *
+   * @param lastUndisturbed later readings have followed a signal of ours
+   */
+  void add(List<OwedCase> news, int reading, int lastUndisturbed) {
     List<OwedCase> withdrawals = new ArrayList<>();
     for (OwedCase owed : news) {
       if (owed.getKind() == OwedCase.Kind.KIND_WITHDRAWN) {
@@ -39,7 +43,8 @@ final class ShownFailures {
         // What it asks may have changed, but it has failed since the earlier reading.
         Finding earlier = unconfirmed.get(owed.getKey());
         int since = earlier == null ? reading : earlier.reading;
-        unconfirmed.put(owed.getKey(), new Finding(owed, since, false));
+        OwedCase marked = owed.toBuilder().setAfterSignal(since > lastUndisturbed).build();
+        unconfirmed.put(owed.getKey(), new Finding(marked, since, false));
       }
     }
     send(withdrawals);
@@ -50,7 +55,7 @@ final class ShownFailures {
     send(
         unconfirmed.values().stream()
             .filter(it -> it.reading <= reading)
-            .map(it -> it.owed.toBuilder().setStanding(Standing.STANDING_SHOWN).build())
+            .map(it -> shown(it.owed))
             .toList());
     unconfirmed.values().removeIf(it -> it.reading <= reading);
   }
@@ -61,9 +66,22 @@ final class ShownFailures {
     unconfirmed.replaceAll((_, it) -> new Finding(it.owed, it.reading, true));
   }
 
+  boolean holdsAny() {
+    return !unconfirmed.isEmpty();
+  }
+
   /** For one that no signal can have caused. */
   void sendNow(OwedCase owed) {
-    send(List.of(owed.toBuilder().setStanding(Standing.STANDING_SHOWN).build()));
+    send(List.of(shown(owed)));
+  }
+
+  /** For crashes at an attempt's end. They count only if the servers record it as a failure. */
+  void sendCrashes(List<OwedCase> crashes) {
+    send(crashes);
+  }
+
+  private static OwedCase shown(OwedCase owed) {
+    return owed.toBuilder().clearAfterSignal().setStanding(Standing.STANDING_SHOWN).build();
   }
 
   private void send(Collection<OwedCase> all) {

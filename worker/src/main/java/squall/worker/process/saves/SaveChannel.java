@@ -97,6 +97,10 @@ public final class SaveChannel
     held = new HeldSaves(loop, this::onDue);
   }
 
+  public ReportReadings readings() {
+    return failures;
+  }
+
   public void open() throws IOException {
     if (StraySaves.wouldNeverEnd(site.lease)) {
       throw new Spawner.CannotRun(SaveNotes.AFRESH_FOR_EVER);
@@ -122,7 +126,6 @@ public final class SaveChannel
           if (request != null && mayHaveSeenSaverEnd(request)) {
             owner.handBack();
           } else if (request == null || request.isOverdue()) {
-            failures.beforeSignal(tree);
             // The worker stops the job when its save time is over.
             findAndSend(signal, Integer.MAX_VALUE, SEARCHES, owner::handBack);
           }
@@ -134,7 +137,6 @@ public final class SaveChannel
         && withSignal(
             signal -> {
               if (conditions.shortage() == null) {
-                failures.beforeSignal(tree);
                 findAndSend(signal, waitMs, SEARCHES, this::noteUnanswered);
               }
             });
@@ -217,6 +219,10 @@ public final class SaveChannel
     return !(isIgnored(request) && failedByItself);
   }
 
+  public boolean hasIgnoredSignal() {
+    return request != null && isIgnored(request);
+  }
+
   private boolean isIgnored(SaveRequest sent) {
     return sent.isOverdue() && !reacted && !mustGo;
   }
@@ -243,19 +249,17 @@ public final class SaveChannel
    * a test that runs inside it.
    */
   public void sealThen(boolean willResume, Runnable kill) {
-    if (!sealed && (request == null || isIgnored(request))) {
-      failures.beforeSignal(tree);
-    }
+    failures.beforeSignal(tree);
     mustGo |= willResume && site.spec.getCheckpointSignal().isEmpty();
     seal();
     if (request != null && answered && request.saver.mayOnlyTidyUp()) {
       request.awaitSaversEnd(
           () -> {
             settleAnswers();
-            failures.thenKill(kill);
+            failures.thenKill(tree, kill);
           });
     } else {
-      failures.thenKill(kill);
+      failures.thenKill(tree, kill);
     }
   }
 
@@ -275,23 +279,9 @@ public final class SaveChannel
     uploads.hurry();
   }
 
-  /** Runs a task once no save is held. Call it after {@link #close}, like the next two. */
+  /** Runs a task once no save is held. Call it after {@link #close}. */
   public void whenPassedOn(Runnable task) {
     held.whenEmpty(task);
-  }
-
-  /** Runs a task once no save has the job's reports still to read. */
-  public void whenReportsAreRead(Runnable task) {
-    failures.whenRead(task);
-  }
-
-  /** The same, after one more reading of the reports of a job that we have stopped. */
-  public void readReportsLast(Runnable task) {
-    if (tree == null) {
-      failures.whenRead(task);
-    } else {
-      failures.readLast(tree, task);
-    }
   }
 
   /** The job has passed, so nothing will resume from them. */
@@ -370,6 +360,7 @@ public final class SaveChannel
   @Override
   public void onSignalling() {
     requireNonNull(file).catchUp();
+    failures.beforeSignal(tree);
     file.awaitAnswer(site.spec.getSaveTimeMs() == 0);
     if (site.spec.getSaveTimeMs() == 0) {
       requireNonNull(request).pauseAtSaves(site.folder.exchange());
@@ -400,6 +391,9 @@ public final class SaveChannel
       noteUnanswered();
       file.awaitAnswer(true);
       requireNonNull(request).letJobRunOn();
+      if (hasIgnoredSignal()) {
+        failures.onSignalIgnored();
+      }
     }
   }
 

@@ -90,8 +90,8 @@ public final class ProcessTree {
      */
     default void onDecided(Result soFar) {}
 
-    /** It has timed out, and is stopped by that task. */
-    default void beforeTimeoutsStop(Runnable stop) {
+    /** It has timed out or was failed, and is stopped by that task. */
+    default void beforeFailuresStop(Runnable stop) {
       stop.run();
     }
 
@@ -297,11 +297,7 @@ public final class ProcessTree {
     outcome = how;
     epitaph = why;
     listener.onDecided(result());
-    if (how == Outcome.OUTCOME_TIMEOUT) {
-      listener.beforeTimeoutsStop(this::stop);
-    } else {
-      stop();
-    }
+    listener.beforeFailuresStop(this::stop);
     return true;
   }
 
@@ -430,6 +426,7 @@ public final class ProcessTree {
     }
     drainOutput();
     pipe.close();
+    output.flush();
     if (!epitaph.isEmpty()) {
       output.note(epitaph);
     }
