@@ -14,7 +14,6 @@ import squall.api.Crashes;
 import squall.api.FailedCases;
 import squall.api.Job;
 import squall.api.JobSpec;
-import squall.api.JobState;
 import squall.api.Lease;
 import squall.api.Limits;
 import squall.api.Outcome;
@@ -74,63 +73,6 @@ class OwedTest {
     partition.act(eldest, Act.newBuilder().setVerb(Verb.VERB_DELETE));
 
     assertThat(names(run())).isEqualTo(isAnswered ? List.of() : List.of("crc"));
-  }
-
-  @Test
-  void aFailureThatComesAfterItsLeaseHasRunOutIsStillOwed() {
-    Lease lease = run();
-    partition.letLeasesLapse();
-
-    owe(lease, shown("crc"), crash());
-
-    Lease next = partition.lease();
-    assertThat(names(next)).containsExactly("crc");
-    assertThat(next.getOwed().getCases(0).getStanding()).isEqualTo(Standing.STANDING_UNSPECIFIED);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {0, 1})
-  void aPassWithSkipsRunsAgainIfItsLeaseLackedALateFailure(int skips) {
-    Lease lost = run();
-    partition.letLeasesLapse();
-    Lease unaware = partition.lease();
-    owe(lost, shown("crc"));
-
-    passWithSkips(unaware, skips);
-
-    if (skips > 0) {
-      assertThat(job(lost).hasResult()).isFalse();
-      partition.advance(5_000);
-      Lease aware = partition.lease();
-      assertThat(names(aware)).containsExactly("crc");
-      owe(lost, shown("crc"));
-      passWithSkips(aware, skips);
-    }
-    assertThat(job(lost).getState()).isEqualTo(JobState.JOB_STATE_SUCCEEDED);
-  }
-
-  @Test
-  void aLateReportTakesNothingBack() {
-    Lease lost = run();
-    owe(lost, shown("crc").setAlone(true));
-    partition.letLeasesLapse();
-
-    owe(lost, withdrawal("crc").setReading(2), shown("crc").clearStanding().setReading(3));
-
-    assertThat(partition.lease().getOwed().getCasesList())
-        .extracting(OwedCase::getStanding)
-        .containsExactly(Standing.STANDING_SHOWN);
-  }
-
-  @Test
-  void aFailureThatComesAfterTheJobHasPassedChangesNothing() {
-    Lease lost = run();
-    partition.letLeasesLapse();
-    passWithSkips(partition.lease(), 1);
-
-    owe(lost, shown("crc"));
-
-    assertThat(job(lost).getState()).isEqualTo(JobState.JOB_STATE_SUCCEEDED);
   }
 
   @Test
@@ -377,16 +319,6 @@ class OwedTest {
 
   private void complete(Lease lease, int exitCode) {
     partition.send(partition.finish(lease, verdict(lease, exitCode)));
-  }
-
-  private void passWithSkips(Lease lease, int skips) {
-    Verdict.Builder pass = verdict(lease, 0);
-    pass.getStoredBuilder()
-        .getReportBuilder()
-        .getCountsBuilder()
-        .setSkipped(skips)
-        .setTotal(1 + skips);
-    partition.send(partition.finish(lease, pass));
   }
 
   private static Verdict.Builder verdict(Lease lease, int exitCode) {

@@ -124,25 +124,40 @@ final class LateRenewalsTest {
     assertThat(job.getAttempts(0).getExitCode()).isEqualTo(exitCode);
   }
 
-  /** Promise 5 forbids waiting for the machine, and promise 2 a later change. */
+  /** Promise 5 forbids waiting for the machine, and promise 2 a later change of the result. */
   @Test
-  void aFailureThatIsHeardOfAfterTheResultChangesNothing() {
+  void aFailureThatIsHeardOfAfterThePassMakesItFlaky() {
     Job job = cutOffForALease(1, 1, 1_000);
+
+    assertThat(job.getState()).isEqualTo(JobState.JOB_STATE_SUCCEEDED);
+    assertThat(job.getFlaky()).isTrue();
+    assertThat(job.getLateFailure()).contains("exit code 1");
+  }
+
+  /** The servers hear the same as from a machine whose job was sound. */
+  @Test
+  void aFailureWhoseMachineNeverReturnsLeavesNoMark() {
+    Job job = cutOffFor(HOUR_MS, 1, 1, 1_000);
 
     assertThat(job.getState()).isEqualTo(JobState.JOB_STATE_SUCCEEDED);
     assertThat(job.getFlaky()).isFalse();
   }
 
   private static Job cutOffForALease(int exitCode, int others, int elsewhereMs) {
+    return cutOffFor(LEASE_MS + 10_000, exitCode, others, elsewhereMs);
+  }
+
+  private static Job cutOffFor(long ms, int exitCode, int others, int elsewhereMs) {
     Lab lab = new Lab(1);
     SimWorker worker = lab.worker(1);
     worker.decideFates(lease -> new Fate(5_000, lease.getAttempt() == 1 ? exitCode : 0));
     String id = lab.submit(Lab.ENDLESS);
     lab.sim.await("its start", () -> worker.running() == 1);
-    worker.cutOff(LEASE_MS + 10_000);
+    worker.cutOff(ms);
     IntStream.range(0, others)
         .forEach(_ -> lab.worker(1).decideFates(_ -> new Fate(elsewhereMs, 0)));
     lab.sim.awaitEnd();
+    lab.sim.runFor(2 * LEASE_MS);
     return lab.job(id);
   }
 

@@ -7,7 +7,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +33,7 @@ import squall.api.LeaseRequest;
 import squall.api.Outcome;
 import squall.api.OweRequest;
 import squall.api.OwedCase;
+import squall.api.OwedCase.Kind;
 import squall.api.OwedCase.Standing;
 import squall.api.RerunRequest;
 import squall.api.Selector;
@@ -45,9 +48,10 @@ import squall.worker.reports.ReportFiles;
 import squall.worker.reports.ReportWatch;
 
 /**
- * A suite's cases pass, fail, skip and crash, while it is saved, signalled, lost, cancelled,
- * retried and rerun in any order. The worker's own readers and the real servers judge it, against a
- * model that knows only what each case did, and when.
+ * A suite's cases pass, fail, skip and crash, while it is saved, signalled, timed out, lost,
+ * cancelled, retried and rerun in any order, and lost leases' holders speak at any later time. The
+ * worker's own readers and the real servers judge it, against a model that knows only what each
+ * case did, and when.
  */
 final class OwedInAnyOrderTest {
   private static final List<String> CASES = List.of("adc", "bus", "crc", "radio", "dma");
@@ -70,6 +74,7 @@ final class OwedInAnyOrderTest {
   private int time;
   private int passes;
   private int refusals;
+  private int lateWords;
 
   OwedInAnyOrderTest(@TempDir Path root) throws IOException {
     this.root = root.toRealPath();
@@ -89,6 +94,7 @@ final class OwedInAnyOrderTest {
 
     assertThat(passes).as("passes after a failure").isPositive();
     assertThat(refusals).as("runs that failed only for an earlier failure").isPositive();
+    assertThat(lateWords).as("failures that were told after their lease").isPositive();
   }
 
   private boolean chance(int percent) {
@@ -116,6 +122,23 @@ final class OwedInAnyOrderTest {
 
     final List<String> story = new ArrayList<>();
 
+    /** What the holders of lost leases have yet to say. */
+    final Deque<Runnable> unheard = new ArrayDeque<>();
+
+    int wordsHeard;
+
+    void hear() {
+      story.add("late word");
+      wordsHeard++;
+      unheard.remove().run();
+    }
+
+    void maybeHear(int percent) {
+      if (!unheard.isEmpty() && chance(percent)) {
+        hear();
+      }
+    }
+
     void run() throws IOException {
       lab.submitSweep(
           1,
@@ -127,8 +150,13 @@ final class OwedInAnyOrderTest {
                   .setRetries(random.nextInt(3)));
       for (int attempts = 1; ; attempts++) {
         Lease lease = lease();
-        new Attempt(lease).run();
+        Attempt attempt = new Attempt(lease);
+        attempt.run();
         Job job = lab.job(lease.getJobId());
+        if (job.getState() == JobState.JOB_STATE_SUCCEEDED) {
+          attempt.checkAfterAllWords();
+        }
+        maybeHear(20);
         Selector.Builder sweep = Selector.newBuilder().setId(Ids.sweepOf(job.getId()));
         if (job.getState() == JobState.JOB_STATE_SUCCEEDED || attempts == MOST_ATTEMPTS) {
           lab.act(Verb.VERB_CANCEL, sweep, 0);
@@ -177,6 +205,7 @@ final class OwedInAnyOrderTest {
       final List<Event> before = saved;
       final List<Event> own = new ArrayList<>();
       final List<OwedCase> sent = new ArrayList<>();
+      final int wordsBefore = wordsHeard;
       long sequence;
 
       Attempt(Lease lease) throws IOException {
@@ -198,6 +227,10 @@ final class OwedInAnyOrderTest {
             complete(chance(50) ? ABORT : 1, isTap);
             return;
           }
+          if (isFaulty && !isStanding && chance(6)) {
+            timeOut(name);
+            return;
+          }
           Did did =
               isStanding || chance(skips) ? Did.SKIP : isFaulty && chance(30) ? Did.FAIL : Did.PASS;
           own.add(new Event(name, did, ++time));
@@ -211,13 +244,14 @@ final class OwedInAnyOrderTest {
 
       /** What may happen between two cases. */
       boolean goesOn() throws IOException {
+        maybeHear(12);
         if (isTap && chance(40)) {
           read(Standing.STANDING_SHOWN, failed);
         }
         if (isTap && chance(20)) {
           save();
         }
-        switch (random.nextInt(22)) {
+        switch (random.nextInt(24)) {
           case 0, 1 -> {
             story.add("TERM");
             signal();
@@ -232,11 +266,65 @@ final class OwedInAnyOrderTest {
             story.add("vanish");
             lab.sim.await("the lease's end", () -> !lab.isLive(lease));
           }
+          case 5, 6, 7 -> stall();
           default -> {
             return true;
           }
         }
         return false;
+      }
+
+      /** Its worker finds the lease lost, reads the reports, stops the job and reads them again. */
+      void stall() throws IOException {
+        story.add("stall");
+        lab.sim.await("the lease's end", () -> !lab.isLive(lease));
+        String next = CASES.get(all().size());
+        if (!(hasStandingSkip && next.equals(ALWAYS_SKIPPED)) && chance(70)) {
+          story.add("FAIL " + next);
+          own.add(new Event(next, Did.FAIL, ++time));
+        }
+        List<OwedCase> first = isTap ? news() : List.of();
+        own.add(new Event("killed", Did.FAIL, ++time));
+        List<OwedCase> last = afterSignal(news());
+        unheard.add(
+            () -> {
+              owe(first, Standing.STANDING_SHOWN);
+              owe(last, Standing.STANDING_UNSPECIFIED);
+              noteFailures(isTap ? failed : failedAfterSignal);
+              lateWords += first.size();
+            });
+      }
+
+      /** On TERM, its tool may list the case that hung as skipped, and may fail one of its own. */
+      void timeOut(String hung) throws IOException {
+        story.add("timeout in " + hung);
+        crashed.put(hung, ++time);
+        if (isTap) {
+          watch.noteSkipsNext();
+          read(Standing.STANDING_SHOWN, failed);
+        }
+        own.add(
+            chance(50) ? new Event(hung, Did.SKIP, ++time) : new Event("killed", Did.FAIL, ++time));
+        write();
+        noteFailures(isTap ? failed : failedAfterSignal);
+        end(Outcome.OUTCOME_TIMEOUT, 1);
+      }
+
+      List<OwedCase> afterSignal(List<OwedCase> news) {
+        return news.stream()
+            .map(it -> it.toBuilder().setAfterSignal(it.getKind() != Kind.KIND_CRASH).build())
+            .toList();
+      }
+
+      void noteFailures(Map<String, Integer> heard) {
+        own.stream()
+            .filter(it -> it.did == Did.FAIL && !it.name.equals("killed"))
+            .forEach(it -> heard.merge(it.name, it.time, Math::max));
+      }
+
+      List<OwedCase> news() throws IOException {
+        write();
+        return watch.read(files(true), folder, folder, 0);
       }
 
       /** A TERM to all leaves no time for a reading before it. */
@@ -248,7 +336,6 @@ final class OwedInAnyOrderTest {
           own.add(new Event("killed", Did.FAIL, ++time));
         }
         read(Standing.STANDING_UNSPECIFIED, failedAfterSignal);
-        failedAfterSignal.remove("killed");
       }
 
       void save() throws IOException {
@@ -267,9 +354,8 @@ final class OwedInAnyOrderTest {
       }
 
       void read(Standing standing, Map<String, Integer> heard) throws IOException {
-        write();
-        owe(watch.read(files(true), folder, folder, 0), standing);
-        own.stream().filter(it -> it.did == Did.FAIL).forEach(it -> heard.put(it.name, it.time));
+        owe(news(), standing);
+        noteFailures(heard);
       }
 
       /** An earlier message may come again. */
@@ -280,38 +366,45 @@ final class OwedInAnyOrderTest {
         request.getOwedBuilder().addAllCases(chance(30) ? sent : List.of());
         sent.addAll(fresh);
         if (request.getOwed().getCasesCount() > 0) {
-          send((front, caller) -> front.leases().owe(request.build(), caller));
+          // Late word is refused, though it counts.
+          var _ = lab.sim.<Done>ask((front, caller) -> front.leases().owe(request.build(), caller));
         }
       }
 
       void complete(int exitCode, boolean writesReport) throws IOException {
         if (writesReport) {
           write();
-          own.stream().filter(it -> it.did == Did.FAIL).forEach(it -> failed.put(it.name, it.time));
+          noteFailures(failed);
         }
+        end(Outcome.OUTCOME_UNSPECIFIED, exitCode);
+      }
+
+      void end(Outcome outcome, int exitCode) throws IOException {
         CaseList cases = new CaseList(UnaryOperator.identity());
         Reading reading = files(exitCode != 0).readInto(cases, folder, folder);
+        List<OwedCase> news = debts.judge(cases, reading, outcome, exitCode);
         owe(
-            debts.judge(cases, reading, Outcome.OUTCOME_UNSPECIFIED, exitCode),
+            outcome == Outcome.OUTCOME_TIMEOUT ? afterSignal(news) : news,
             Standing.STANDING_UNSPECIFIED);
         var result =
             CompleteRequest.newBuilder().setId(lease.getJobId()).setEpoch(lease.getEpoch());
-        result.setExitCode(exitCode).getStoredBuilder().setReport(cases.report());
+        result
+            .setOutcome(outcome)
+            .setExitCode(exitCode)
+            .getStoredBuilder()
+            .setReport(cases.report());
         if (exitCode == 0 && CaseReports.fails(cases.report())) {
           result.setOutcome(Outcome.OUTCOME_FAILED).setExitCode(-1);
         }
-        send((front, caller) -> front.leases().complete(result.build(), caller));
+        var _ =
+            lab.sim.<Done>ask((front, caller) -> front.leases().complete(result.build(), caller));
         check(exitCode == 0 && own.stream().noneMatch(it -> it.did == Did.FAIL));
       }
 
       void check(boolean looksSound) {
         Job job = lab.job(lease.getJobId());
         boolean passed = job.getState() == JobState.JOB_STATE_SUCCEEDED;
-        boolean mayPass =
-            looksSound
-                && arePassed(failed)
-                && areUnskipped(failedAfterSignal)
-                && areUnskipped(crashed);
+        boolean mayPass = looksSound && owesNothing();
         // After a crash any new skip may be the cause, even if it was not.
         boolean hasDoubtfulSkip =
             !crashed.isEmpty()
@@ -331,6 +424,8 @@ final class OwedInAnyOrderTest {
                           .noneMatch(it -> it.getOutcome() == Outcome.OUTCOME_FAILED))
               .as("flaky with no failure after %s", story)
               .isFalse();
+        } else if (job.getAttemptsList().getLast().getOutcome() == Outcome.OUTCOME_RELEASED) {
+          assertThat(wordsHeard).as("a void pass after %s", story).isGreaterThan(wordsBefore);
         } else {
           assertThat(mayPass && passesAny && !hasDoubtfulSkip)
               .as("a false failure after %s: %s", story, job)
@@ -338,6 +433,21 @@ final class OwedInAnyOrderTest {
         }
         passes += passed && !failed.isEmpty() ? 1 : 0;
         refusals += looksSound && !mayPass ? 1 : 0;
+      }
+
+      /** For the attempt that has passed. */
+      void checkAfterAllWords() {
+        while (!unheard.isEmpty()) {
+          hear();
+        }
+        boolean isInDoubt = lab.job(lease.getJobId()).getLateFailure().contains("may have skipped");
+        if (own.stream().anyMatch(it -> it.did == Did.PASS)) {
+          assertThat(isInDoubt).as("in doubt after %s", story).isEqualTo(!owesNothing());
+        }
+      }
+
+      boolean owesNothing() {
+        return arePassed(failed) && areUnskipped(failedAfterSignal) && areUnskipped(crashed);
       }
 
       boolean arePassed(Map<String, Integer> failures) {

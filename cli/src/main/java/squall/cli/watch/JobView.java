@@ -34,6 +34,7 @@ final class JobView {
             .addIf(job.hasLive(), "Now", live(job.getLive()))
             .addIf(job.getResult().hasAbort(), "Failed", abort(job.getResult().getAbort()))
             .addIf(job.hasFailureBeforeCancel(), "Failure", failure(job.getFailureBeforeCancel()))
+            .add("Heard late", job.getLateFailure())
             .addIf(job.hasWaiver(), "Waived", JobText.waiver(job))
             .add(job.getSpec())
             .add("Parameters", JobText.pairs(job.getParamsMap()))

@@ -61,7 +61,7 @@ public final class CaseVerdicts {
           + " --may-skip";
     }
     return owed.getRunsList().stream()
-        .filter(run -> !report.getHeldToList().contains(run))
+        .filter(run -> !report.getHeldToList().contains(run) && !Owed.isLate(run))
         .map(run -> failedMeanwhile(run.replaceFirst(" .*", "")))
         .findFirst()
         .orElse("");

@@ -1,11 +1,14 @@
 package squall.core.command;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 import squall.api.Attempt;
 import squall.api.CaseReport;
 import squall.api.EndOrder;
 import squall.api.MemoryGrowth;
 import squall.api.Outcome;
+import squall.api.OwedCase;
+import squall.core.proto.LostLease;
 import squall.core.proto.Verdict;
 import squall.core.query.JobViews;
 import squall.core.state.ApplyContext;
@@ -31,6 +34,7 @@ public final class Endings {
   private final AtMostOnce atMostOnce;
   private final Results results;
   private final Owing owing;
+  private final LateWords lateWords;
   private final FailOrders failOrders;
   private final EndOrders endOrders;
 
@@ -42,6 +46,7 @@ public final class Endings {
     atMostOnce = new AtMostOnce(transitions, now);
     results = new Results(state);
     owing = new Owing(state);
+    lateWords = new LateWords(state);
     failOrders = new FailOrders(state);
     endOrders = state.endOrders;
   }
@@ -49,12 +54,16 @@ public final class Endings {
   /** The job is running. */
   void end(Started job, Ending told) {
     Ending ending = judge(job, told);
+    LostLease lease = LostLease.newBuilder().setEpoch(job.epoch()).setHolder(job.holder()).build();
     owing.onEnding(job, ending);
     settleProvisionals(job, ending);
     switch (AttemptRules.next(ending, history(job, ending))) {
       case Transition.End(Verdict verdict) -> {
+        // A pass that a review has settled can no longer run again.
+        List<OwedCase> missed = lateWords.missedBy(job, verdict);
         transitions.finish(
             job, job.touched() ? verdict.toBuilder().setTouched(true).build() : verdict);
+        lateWords.putInDoubt(job.batch, job.index, missed);
         if (verdict.getOutcome() != Outcome.OUTCOME_SUCCEEDED) {
           failureLimits.enforce(job.batch);
         }
@@ -86,6 +95,10 @@ public final class Endings {
       }
       case Transition.NextSlice(Transition.Count count) ->
           transitions.endSlice(job, counted(job, ending, count));
+    }
+    if (now.format() >= LateWords.FIRST_FORMAT
+        && (ending instanceof Ending.Expired || ending instanceof Ending.TakenBack)) {
+      transitions.noteLeaseLost(job, lease);
     }
   }
 

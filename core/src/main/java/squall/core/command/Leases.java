@@ -43,6 +43,7 @@ public final class Leases {
   private final Endings endings;
   private final OldEndings oldEndings;
   private final Owing owing;
+  private final LateWords lateWords;
   final Reviews reviews;
 
   public Leases(State state) {
@@ -57,6 +58,7 @@ public final class Leases {
     endings = new Endings(state, reviews);
     oldEndings = new OldEndings(state, reviews, endings);
     owing = new Owing(state);
+    lateWords = new LateWords(state);
   }
 
   /** The fence. Returns the job if that is its lease, and otherwise null. */
@@ -126,7 +128,7 @@ public final class Leases {
     if (Results.isPassWithoutFiles(job, result)) {
       return voidPass(job, finish, Results.voidPass());
     }
-    if (owing.mayHaveSkippedLateFailure(job, result)) {
+    if (lateWords.voids(job, result)) {
       return voidPass(
           job, finish, Results.voidPass("it may have skipped a case that failed before"));
     }
@@ -154,11 +156,8 @@ public final class Leases {
     long batch = finish.getBatch();
     int index = finish.getIndex();
     int epoch = finish.getEpoch();
-    if (finish.hasOwed()) {
-      if (wasCancelledUnder(batch, index, epoch, finish.getHolder())) {
-        return owe(finish);
-      }
-      owing.addLate(batch, index, epoch, finish.getOwed());
+    if (finish.hasOwed() && wasCancelledUnder(batch, index, epoch, finish.getHolder())) {
+      return owe(finish);
     }
     if (finish.hasLastWords()) {
       Verdict words = finish.getLastWords();
@@ -167,12 +166,7 @@ public final class Leases {
         cancelledFiles.keep(batch, requireNonNull(records.find(batch, index)), words.getStored());
       }
     }
-    if (finish.hasFailedUnheard()) {
-      noteUnheardFailure(batch, index, epoch, finish.getFailedUnheard());
-    }
-    if (finish.hasFailedUnheard() || finish.hasOutlived()) {
-      noteOutlived(batch, index, epoch);
-    }
+    lateWords.take(finish);
     return Ruling.RULING_STALE;
   }
 
@@ -216,22 +210,12 @@ public final class Leases {
         && (record.getHolder() == 0 || record.getHolder() == secret);
   }
 
-  /** The cut that cost the lease may have caused that failure, so it changes no verdict. */
+  /** For an entry of a format up to 10. */
   private void noteUnheardFailure(long batch, int index, int epoch, Verdict failure) {
     Started job = batches.started(batch, index);
     if (job != null) {
       transitions.noteUnheardFailure(
           job, epoch, failure.getExitCode(), Endings.tail(failure.getOutput()));
-    }
-  }
-
-  /** Its worker is alive, so the job did not kill that machine. */
-  private void noteOutlived(long batch, int index, int epoch) {
-    Started job = batches.started(batch, index);
-    if (job != null) {
-      int grants = job.epoch() - job.skippedEpochs() - (job.isRunning() ? 1 : 0);
-      transitions.noteOutlived(
-          job, epoch, StrikeRule.forgivesOutlived(grants, transitions.earlierAttempts(job)));
     }
   }
 

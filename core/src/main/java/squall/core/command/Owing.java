@@ -1,6 +1,5 @@
 package squall.core.command;
 
-import squall.api.CaseReport;
 import squall.api.Outcome;
 import squall.api.OwedCases;
 import squall.core.model.BatchIds;
@@ -53,32 +52,7 @@ final class Owing {
     }
   }
 
-  /** The sender's lease of this epoch has run out. A job that has ended stays as it is. */
-  void addLate(long batchId, int index, int epoch, OwedCases added) {
-    Started job = batches.started(batchId, index);
-    if (job != null && epoch <= job.epoch() && job.batch.settings().shape().getReports()) {
-      records.owed.addLate(job, epoch, added.getCasesList());
-    }
-  }
-
-  /**
-   * Whether a pass has skipped cases, and its lease lacked a failure that came late. Only a worker
-   * can tell whether that is among them, so the job must run again with the whole list.
-   */
-  boolean mayHaveSkippedLateFailure(Started job, Verdict result) {
-    CaseReport report = result.getStored().getReport();
-    return report.getCounts().getSkipped() > 0
-        && Results.isOpenPass(job, result)
-        && records.owed.of(job.batch.id, job.index).stream()
-            .anyMatch(it -> it.getHeardInEpoch() >= epochOf(job, report));
-  }
-
-  /** A later holder may record the result of an earlier attempt. */
-  private static int epochOf(Started job, CaseReport report) {
-    return report.getEpoch() == 0 ? job.epoch() : report.getEpoch();
-  }
-
-  /** What an attempt showed at its end counts in full only if that end is a failure. */
+  /** A failure shows that no shutdown has caused what its attempt showed last. */
   void onEnding(Started job, Ending ending) {
     if (!job.batch.settings().shape().getReports()) {
       return;

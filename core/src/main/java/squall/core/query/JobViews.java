@@ -388,6 +388,9 @@ public final class JobViews {
               result(batch, Objects.requireNonNull(record, "A result is missing"))
                   .setSkipped(batch.skipped().contains(index))
                   .addAllFailedAfter(failedAfter(batch, index)));
+      if (batch.mayHaveLateFailure(index)) {
+        job.setLateFailure(state.lastWords(batch.id, index));
+      }
       Waiver waiver = state.waiver(batch, index);
       if (waiver != null) {
         job.setWaiver(waiver);

@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import squall.api.After;
 import squall.api.Attempt;
+import squall.api.CaseReport;
 import squall.api.Ids;
 import squall.api.JobSpec;
 import squall.api.Result;
@@ -89,7 +90,8 @@ public final class ObjectReads {
       result.setFileList(stored.getFiles().getList());
     }
     if (stored.hasReport()) {
-      result.setReport(stored.getReport());
+      CaseReport report = stored.getReport();
+      result.setReport(report.hasTrail() ? report.toBuilder().clearTrail().build() : report);
     }
     if (stored.hasLog()) {
       result.setLog(stored.getLog());

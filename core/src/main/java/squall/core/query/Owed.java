@@ -1,5 +1,7 @@
 package squall.core.query;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import java.util.ArrayList;
@@ -10,11 +12,13 @@ import java.util.Map;
 import java.util.Set;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.CaseReport;
+import squall.api.CaseTrails;
 import squall.api.OwedCase;
 import squall.api.OwedCases;
 import squall.api.SavedFailures;
 import squall.core.model.BatchIds;
 import squall.core.model.JobId;
+import squall.core.model.LostLeases;
 import squall.core.model.Materials;
 import squall.core.model.Parameters;
 import squall.core.proto.Ended;
@@ -29,6 +33,8 @@ import squall.core.state.running.Started;
  * that no pass or waiver has answered. Commands decide by this, so it must replay unchanged.
  */
 public final class Owed {
+  private static final String LATE = " late ";
+
   private final PartitionView state;
   private final Started job;
   private final List<Batch> others;
@@ -36,10 +42,15 @@ public final class Owed {
   private final Map<Long, OwedCase> byKey = new LinkedHashMap<>();
   private final List<String> runs = new ArrayList<>();
 
+  /** What came after other runs had ended, by the name that it has among {@link #runs}. */
+  private final Map<String, List<OwedCase>> lateOfRuns = new LinkedHashMap<>();
+
+  private boolean wordMayCome;
+
   private Owed(PartitionView state, Started job) {
     this.state = state;
     this.job = job;
-    others = sameTests(state, job, state.endedAt(job.batch, job.index));
+    others = sameTests(state, job.batch, job.index, state.endedAt(job.batch, job.index));
     others.forEach(it -> presentRuns.add(id(it)));
   }
 
@@ -50,10 +61,43 @@ public final class Owed {
       owed.addOwn();
     }
     owed.addOtherRuns();
-    return OwedLists.bounded(owed.byKey.values()).addAllRuns(owed.runs).build();
+    return OwedLists.bounded(owed.byKey.values())
+        .addAllRuns(owed.runs)
+        .setWordMayCome(owed.wordMayCome)
+        .build();
+  }
+
+  /** The late failures that the lease of this pass did not list. */
+  public static List<OwedCase> unknownTo(PartitionView state, Started job, CaseReport pass) {
+    // A later holder may record the result of an earlier attempt.
+    int epoch = pass.getEpoch() == 0 ? job.epoch() : pass.getEpoch();
+    List<OwedCase> unknown = new ArrayList<>();
+    if (job.attemptCount() > 0) {
+      state.owed(job.batch.id, job.index).stream()
+          .filter(it -> it.getHeardInEpoch() >= epoch && it.getEpoch() != epoch)
+          .forEach(unknown::add);
+    }
+    Owed owed = new Owed(state, job);
+    owed.addOtherRuns();
+    pass.getHeldToList().forEach(owed.lateOfRuns::remove);
+    owed.lateOfRuns.values().forEach(unknown::addAll);
+    return unknown;
+  }
+
+  /** What a lease's {@code runs} have for all that came after another run had ended. */
+  public static String nameOfLate(String run, List<OwedCase> late) {
+    return run + LATE + digest(late);
+  }
+
+  /**
+   * Whether one of a lease's {@code runs} stands for late word, which fails no pass that lacks it.
+   */
+  public static boolean isLate(String run) {
+    return run.contains(LATE);
   }
 
   private void addOwn() {
+    wordMayCome = !state.lostLeases(job).isEmpty();
     listOf(job.batch).forEach(this::add);
     SavedFailures saved = state.savedFailures(job);
     OldFailures old = new OldFailures(id(job.batch), job.batch.spec());
@@ -77,15 +121,41 @@ public final class Owed {
       Ended record = state.record(other.id, job.index);
       if (record != null && !isWaived(other, job.index, unpassed)) {
         addRun(other, record, answered);
+        addLateWord(other, record, answered);
       }
     }
+    for (Batch other : others) {
+      if (other.inDoubt().contains(job.index) && !other.waived().contains(job.index)) {
+        addLateWord(other, requireNonNull(state.record(other.id, job.index)), answered);
+      }
+    }
+  }
+
+  private void addLateWord(Batch run, Ended record, Set<String> answered) {
+    wordMayCome |= !LostLeases.of(record).isEmpty();
+    List<OwedCase> late =
+        state.owed(run.id, job.index).stream()
+            .filter(Owed::cameAfterEnd)
+            .map(it -> it.getRun().isEmpty() ? it.toBuilder().setRun(id(run)).build() : it)
+            .toList();
+    String version = nameOfLate(id(run), late);
+    if (!late.isEmpty() && !answered.contains(version)) {
+      runs.add(version);
+      lateOfRuns.put(version, late);
+      late.forEach(this::add);
+    }
+  }
+
+  private static boolean cameAfterEnd(OwedCase owed) {
+    return owed.getHeardInEpoch() == CaseTrails.AFTER_END;
   }
 
   private void addRun(Batch run, Ended record, Set<String> answered) {
     String id = id(run);
     List<OwedCase> all = new ArrayList<>(listOf(run));
     // A cancelled run's worker may add to its list later.
-    List<OwedCase> stored = state.owed(run.id, job.index);
+    List<OwedCase> stored =
+        state.owed(run.id, job.index).stream().filter(it -> !cameAfterEnd(it)).toList();
     String version = stored.isEmpty() ? id : id + " " + digest(stored);
     all.addAll(new OldFailures(id, run.spec()).ofEnded(record, report(run, record)));
     if (!(all.isEmpty() && stored.isEmpty()) && !answered.contains(version)) {
@@ -97,7 +167,7 @@ public final class Owed {
   /** What it has inherited counts only if that other run is gone, and cannot speak for itself. */
   private List<OwedCase> listOf(Batch run) {
     return state.owed(run.id, job.index).stream()
-        .filter(it -> !presentRuns.contains(it.getRun()))
+        .filter(it -> !presentRuns.contains(it.getRun()) && !cameAfterEnd(it))
         .toList();
   }
 
@@ -130,11 +200,11 @@ public final class Owed {
   }
 
   /** Those of a job's relatives that run the same test at its index. */
-  public static List<Batch> sameTests(PartitionView state, Started job, List<Batch> relatives) {
+  public static List<Batch> sameTests(
+      PartitionView state, Batch own, int index, List<Batch> relatives) {
     return relatives.stream()
-        .filter(other -> Materials.of(other.spec()).equals(Materials.of(job.batch.spec())))
-        .filter(
-            other -> params(state, other, job.index).equals(params(state, job.batch, job.index)))
+        .filter(other -> Materials.of(other.spec()).equals(Materials.of(own.spec())))
+        .filter(other -> params(state, other, index).equals(params(state, own, index)))
         .toList();
   }
 

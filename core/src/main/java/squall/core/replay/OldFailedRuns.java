@@ -23,7 +23,8 @@ public final class OldFailedRuns {
       return Map.of();
     }
 
-    List<Batch> failed = Owed.sameTests(state, job, state.failedAt(job.batch, job.index));
+    List<Batch> failed =
+        Owed.sameTests(state, job.batch, job.index, state.failedAt(job.batch, job.index));
     Map<String, FailedCases> runs = new LinkedHashMap<>();
     for (Batch other : failed) {
       Ended record = state.record(other.id, job.index);

@@ -18,10 +18,12 @@ import squall.api.RunTime;
 import squall.api.Strikes;
 import squall.core.model.Changes;
 import squall.core.model.FlatCheckpoints;
+import squall.core.model.LostLeases;
 import squall.core.proto.EarlierRead;
 import squall.core.proto.Ended;
 import squall.core.proto.Grant;
 import squall.core.proto.LaneEntry;
+import squall.core.proto.LostLease;
 import squall.core.proto.OpenFailure;
 import squall.core.proto.Phase;
 import squall.core.proto.Review;
@@ -370,6 +372,15 @@ public final class JobTransitions {
     return attempts.of(job);
   }
 
+  /** For a job whose attempt has just ended without its holder's word. */
+  public void noteLeaseLost(Started job, LostLease lease) {
+    attempts.addLostLease(job, lease);
+  }
+
+  public LostLeases lostLeases(Started job) {
+    return new LostLeases(attempts.lostLeases(job), attempts.of(job));
+  }
+
   public boolean hasFailedBefore(Started job) {
     return failures.inEarlierAttempts(job);
   }
@@ -680,6 +691,7 @@ public final class JobTransitions {
     }
     failures.onRetire(job, verdict);
     attempts.of(job).forEach(record::addEarlier);
+    record.addAllLost(attempts.lostLeases(job));
     attempts.drop(job);
     if (record.getEarlierCount() > 0
         || (verdict != null && verdict.getOutcome() == Outcome.OUTCOME_CANCELLED)) {

@@ -26,6 +26,7 @@ import squall.api.Stored;
 import squall.api.Waiver;
 import squall.core.model.BatchIds;
 import squall.core.model.Codecs;
+import squall.core.model.LostLeases;
 import squall.core.proto.BatchHeader;
 import squall.core.proto.Ended;
 import squall.core.proto.Hints;
@@ -234,6 +235,10 @@ public final class PartitionView {
   /** The end of the output of the attempt in which the job was cancelled, or "". */
   public String lastWords(long batch, int index) {
     return state.records.lastWords(batch, index);
+  }
+
+  public LostLeases lostLeases(Started job) {
+    return state.transitions.lostLeases(job);
   }
 
   public boolean takesOrder(EndOrder.KindCase kind, Started job) {

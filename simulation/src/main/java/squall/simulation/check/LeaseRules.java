@@ -55,6 +55,7 @@ final class LeaseRules {
           Finish.KindCase.REFERRED,
           Finish.KindCase.ERASED);
 
+  private static final String VOID_PASS = "It passed, but ";
   private static final ByteString MADE_WAY = ByteString.copyFromUtf8("it made way");
 
   private record Held(JobId job, int epoch) {}
@@ -242,6 +243,10 @@ final class LeaseRules {
       }
       if (replies.getFinishes(i) != Ruling.RULING_ACCEPTED) {
         trace.count("stale reports refused", 1);
+        if (end.hasCompleted() && hadVoidPass(lease)) {
+          live.remove(lease);
+          provisional.remove(lease.job);
+        }
       } else if (end.hasProvisional()) {
         if (secondRuns.contains(lease) && end.getProvisional().getExitCode() == 0) {
           underReview.put(lease.job, 0); // It is kept only if no failure is open any more.
@@ -261,6 +266,13 @@ final class LeaseRules {
         onlyStarts.remove(lease.job, lease.epoch);
       }
     }
+  }
+
+  /** Such a pass is refused, and yet ends its lease. */
+  private boolean hadVoidPass(Held lease) {
+    return live.containsKey(lease)
+        && truth.job(lease.job, false).getAttemptsList().stream()
+            .anyMatch(it -> it.getEpoch() == lease.epoch && it.getDetail().startsWith(VOID_PASS));
   }
 
   private void granted(Lease granted, long shipment) {

@@ -72,7 +72,11 @@ final class CasePlaces {
 
     /** Tells it from a run's other cases, but for namesakes in its report. */
     int hash() {
-      return CasePlaces.hash(report.name + "\n" + name);
+      return hashAs(name);
+    }
+
+    int hashAs(String otherName) {
+      return CasePlaces.hash(report.name + "\n" + otherName);
     }
 
     /** The same for the cases of one report that have one parent. */

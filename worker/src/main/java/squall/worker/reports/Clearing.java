@@ -171,10 +171,12 @@ final class Clearing {
   /**
    * A true failure that another program's report overwrites looks the same, so its name decides.
    */
-  boolean isPlaceholder(OwedCase owed) {
-    String name = owed.getFailed().getName();
-    return StandIns.isPlaceholder(name)
-        || lease.getSpec().getMaySkipList().stream().anyMatch(it -> NameGlob.matches(it, name));
+  static boolean isPlaceholder(Lease lease, String name) {
+    return StandIns.isPlaceholder(name) || isDeclared(lease, name);
+  }
+
+  static boolean isDeclared(Lease lease, String name) {
+    return lease.getSpec().getMaySkipList().stream().anyMatch(it -> NameGlob.matches(it, name));
   }
 
   boolean hasUndeclaredSkip() {
@@ -238,8 +240,7 @@ final class Clearing {
   }
 
   private boolean maySkip(Found found) {
-    return lease.getSpec().getMaySkipList().stream()
-        .anyMatch(glob -> NameGlob.matches(glob, found.name()));
+    return isDeclared(lease, found.name());
   }
 
   private List<Integer> subtestsLike(OwedCase owed) {

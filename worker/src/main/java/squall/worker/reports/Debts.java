@@ -20,6 +20,8 @@ import squall.api.Case;
 import squall.api.CaseNames;
 import squall.api.CaseReport;
 import squall.api.CaseState;
+import squall.api.CaseTrail;
+import squall.api.CaseTrails;
 import squall.api.Crashes;
 import squall.api.Lease;
 import squall.api.Limits;
@@ -44,6 +46,9 @@ public final class Debts {
   private static final Case MORE_SKIPS =
       Case.newBuilder().setName("(more skipped cases than a save can name)").build();
 
+  private static final Case SAVED_SKIP =
+      Case.newBuilder().setName("(a case that was skipped before the checkpoint)").build();
+
   private final Lease lease;
 
   /** By key. */
@@ -66,6 +71,7 @@ public final class Debts {
    */
   private Multiset<Integer> skipsBeforeStop = ImmutableMultiset.of();
 
+  private CaseTrail trail;
   private long ownBytes;
   private int readings;
 
@@ -75,6 +81,30 @@ public final class Debts {
     clearedIds = new HashSet<>(saved.getClearedList());
     passedOverKeys = new HashSet<>(saved.getPassedOverList());
     savedSkips = new LinkedHashSet<>(saved.getSkippedList());
+    trail = saved.getTrail();
+    holdSavedWorkToLateFailures();
+  }
+
+  private void holdSavedWorkToLateFailures() {
+    CaseTrails work = new CaseTrails(trail);
+    for (OwedCase owed : lease.getOwed().getCasesList()) {
+      boolean wasUnknown =
+          owed.getRun().isEmpty()
+              ? owed.getHeardInEpoch() != 0
+              : owed.getHeardInEpoch() == CaseTrails.AFTER_END;
+      if (wasUnknown && work.hasPassed(owed)) {
+        clearedIds.addAll(owed.getIdsList());
+      } else if (wasUnknown && work.mayHaveSkipped(owed)) {
+        Case skip = owed.getFailed().hasScope() ? SAVED_SKIP : owed.getFailed();
+        savedSkips.add(forbidden(skip, owed));
+      }
+    }
+  }
+
+  private static OwedCase forbidden(Case skip, OwedCase owed) {
+    OwedCase.Builder forbidden = OwedCase.newBuilder().setKey(owed.getKey());
+    forbidden.getFailedBuilder().setName(skip.getName()).addAllPlaces(skip.getPlacesList());
+    return forbidden.build();
   }
 
   /** An attempt whose output is its report owes this, like a crash, if some of that was lost. */
@@ -105,6 +135,9 @@ public final class Debts {
 
   private Clearing take(Reading reading, List<OwedCase> news) {
     readings++;
+    if (lease.getOwed().getWordMayCome()) {
+      trail = Trails.after(lease, reading);
+    }
     Set<Long> shownBefore = Set.copyOf(showing);
     showing.clear();
     for (OwedCase shown : new Failures(lease, reading).all()) {
@@ -205,7 +238,7 @@ public final class Debts {
         && clearing
             .same(gone)
             .map(it -> clearing.is(it, CASE_STATE_PASSED))
-            .orElseGet(() -> clearing.isPlaceholder(gone));
+            .orElseGet(() -> gone.getPlaceholder());
   }
 
   private void withdraw(OwedCase owed, List<OwedCase> news) {
@@ -232,10 +265,7 @@ public final class Debts {
     }
     if (owed.getFailed().hasScope() || !isCleared(owed)) {
       for (int place : clearing.forbiddenSkips(owed)) {
-        Case skip = reading.cases.get(place).one();
-        OwedCase.Builder forbidden = OwedCase.newBuilder().setKey(owed.getKey());
-        forbidden.getFailedBuilder().setName(skip.getName()).addAllPlaces(skip.getPlacesList());
-        skipsNow.add(forbidden.build());
+        skipsNow.add(forbidden(reading.cases.get(place).one(), owed));
       }
     }
   }
@@ -263,6 +293,9 @@ public final class Debts {
             .clearSkipped()
             .clearUnfinished()
             .addAllSkipped(savedSkips);
+    if (trail.getPartsCount() > 0) {
+      saved.setTrail(trail);
+    }
     for (OwedCase owed : all()) {
       saved.addAllCleared(Iterables.filter(owed.getIdsList(), clearedIds::contains));
       if (passedOverKeys.contains(owed.getKey())) {
@@ -304,7 +337,7 @@ public final class Debts {
         judgement.onForbiddenSkip(skip.getFailed(), forbidding);
       }
     }
-    judgement.applyTo(cases);
+    judgement.applyTo(cases, trail);
     if (Crashes.isOne(lease.getSpec(), outcome, exitCode, unjudged)) {
       show(new Failures(lease, reading).crash(outcome, skipsBeforeStop), news);
     }

@@ -41,6 +41,7 @@ final class Failures {
   private final Reading reading;
   private final Scopes scopes;
   private final Multiset<Report> casesInReport = HashMultiset.create();
+  private final Multiset<Integer> namesakes = HashMultiset.create();
 
   Failures(Lease lease, Reading reading) {
     this.lease = lease;
@@ -62,7 +63,7 @@ final class Failures {
     Map<List<Object>, Found> lastOfFailed = new LinkedHashMap<>();
     for (Found found : reading.cases) {
       if (found.is(CASE_STATE_FAILED)) {
-        all.add(owed(found, Kind.KIND_UNSPECIFIED).setAlone(isAlone(found)));
+        all.add(failed(found));
       }
       boolean ran = !found.is(CASE_STATE_SKIPPED) && !found.one().getFixture();
       if (ran && (found.is(CASE_STATE_FAILED) || lastOfFailed.containsKey(found.spot()))) {
@@ -107,6 +108,25 @@ final class Failures {
 
   private Multiset<Integer> withSalvaged(CaseState state) {
     return Multisets.union(hashes(reading.cases, state), hashes(reading.salvaged, state));
+  }
+
+  private OwedCase.Builder failed(Found found) {
+    OwedCase.Builder owed = owed(found, Kind.KIND_UNSPECIFIED).setAlone(isAlone(found));
+    owed.setPlaceholder(owed.getAlone() && Clearing.isPlaceholder(lease, found.one().getName()));
+    if (!owed.getFailed().hasScope() && owed.getPlans().isEmpty() && isOnlyOfItsName(found)) {
+      owed.addClearedBy(found.hash());
+      if (!owed.getProgram().isEmpty()) {
+        owed.addClearedBy(found.hashAs(owed.getProgram() + CaseNames.PROGRAM + found.name()));
+      }
+    }
+    return owed;
+  }
+
+  private boolean isOnlyOfItsName(Found found) {
+    if (namesakes.isEmpty()) {
+      reading.cases.forEach(it -> namesakes.add(it.hash()));
+    }
+    return namesakes.count(found.hash()) == 1;
   }
 
   private boolean isAlone(Found found) {

@@ -15,6 +15,7 @@ import java.util.Set;
 import squall.api.Case;
 import squall.api.CaseReport;
 import squall.api.CaseReports;
+import squall.api.CaseTrail;
 import squall.api.Lease;
 import squall.api.OwedCase;
 import squall.api.OwedCase.Kind;
@@ -145,7 +146,7 @@ final class Judgement {
     }
   }
 
-  void applyTo(CaseList cases) {
+  void applyTo(CaseList cases, CaseTrail trail) {
     failUnfinished();
     // The machine that crashed may yet be found broken, and the servers wait for that.
     boolean awaitsReview = lease.getSecondRun() && !anyStands && !skipsAfterCrash.isEmpty();
@@ -165,6 +166,9 @@ final class Judgement {
             .setEarlierFailureStands(anyStands && !CaseReports.fails(unjudged));
     if (wouldPass) {
       flags.addAllHeldTo(lease.getOwed().getRunsList());
+    }
+    if (wouldPass && !anyStands && trail.getPartsCount() > 0) {
+      flags.setTrail(trail);
     }
     cases.amend(changed, new ArrayList<>(added.values()), flags.build());
   }

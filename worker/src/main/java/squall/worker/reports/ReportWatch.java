@@ -27,7 +27,8 @@ import squall.worker.reports.ReportFiles.Written;
 
 /**
  * Follows the reports of a running attempt for its {@link Debts}, and reads only what is new in
- * them. It keeps no case in memory until the job owes something. For one thread at a time.
+ * them. It keeps no case in memory until the job owes something, or may hear that it does. For one
+ * thread at a time.
  */
 public final class ReportWatch {
   /** About what a kept case takes beside its name. */
@@ -70,7 +71,7 @@ public final class ReportWatch {
     this.debts = debts;
     this.mask = mask;
     texts = new CaseTexts(mask);
-    keepsCases = lease.getOwed().getCasesCount() > 0;
+    keepsCases = lease.getOwed().getCasesCount() > 0 || lease.getOwed().getWordMayCome();
     unwritten = new LinkedHashSet<>(lease.getCheckpoint().getFailures().getUnfinishedList());
   }
 

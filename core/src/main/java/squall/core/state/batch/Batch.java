@@ -936,6 +936,10 @@ public final class Batch {
     return failed;
   }
 
+  public boolean mayHaveLateFailure(int index) {
+    return inDoubt.contains(index) || flaky.contains(index);
+  }
+
   /** Those that have succeeded, but may have missed a failure that was heard of afterwards. */
   public RoaringBitmap inDoubt() {
     return inDoubt;

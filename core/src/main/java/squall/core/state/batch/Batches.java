@@ -221,6 +221,11 @@ public final class Batches {
       if (batch.cancelReason(index) != null) {
         store.delete(TableKeys.lastWords(batch.id, index));
         store.delete(TableKeys.leftAtCancel(batch.id, index));
+      } else if (batch.mayHaveLateFailure(index)) {
+        store.delete(TableKeys.lastWords(batch.id, index));
+      }
+      if (batch.settings().shape().getReports()) {
+        store.delete(TableKeys.owed(batch.id, index));
       }
     }
     if (batch.waivers != null) {

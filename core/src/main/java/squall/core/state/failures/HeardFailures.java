@@ -61,6 +61,7 @@ public record HeardFailures(
             attempts.of(job),
             it ->
                 it.getFailedInDoubt()
+                    || (now.format >= 12 && it.getFailedUnheard())
                     || Retries.failedBeforeRelease(it)
                     || (now.format >= 10 && Retries.failedBeforeExcuse(it, job.batch.spec())));
   }

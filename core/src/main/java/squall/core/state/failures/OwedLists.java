@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import squall.api.CaseReport;
+import squall.api.CaseTrails;
 import squall.api.Crashes;
 import squall.api.Limits;
 import squall.api.OwedCase;
@@ -91,10 +92,88 @@ public final class OwedLists {
   }
 
   /**
-   * Takes the failed cases of an attempt whose lease has run out. The cut that cost the lease may
-   * have caused them, so they only forbid a skip, and change nothing that is already listed.
+   * Takes what an attempt has shown whose lease was lost. It takes nothing back, since a pass may
+   * be in doubt by then. So one that may be withdrawn only ever forbids a skip.
+   *
+   * @param heardIn as {@code heard_in_epoch}
    */
-  public void addLate(Started job, int epoch, List<OwedCase> shown) {
+  public void addLate(long batch, int index, int epoch, int heardIn, List<OwedCase> shown) {
+    change(
+        batch,
+        index,
+        all -> {
+          for (OwedCase one : shown) {
+            if (one.getKind() != Kind.KIND_WITHDRAWN) {
+              OwedCase.Builder late = one.toBuilder().setEpoch(epoch).setHeardInEpoch(heardIn);
+              late.setStanding(
+                  mayYetBeExcused(one) ? Standing.STANDING_UNSPECIFIED : one.getStanding());
+              all.merge(one.getKey(), late.build(), OwedLists::withLate);
+            }
+          }
+        });
+  }
+
+  private static boolean mayYetBeExcused(OwedCase owed) {
+    return owed.getKind() == Kind.KIND_SUBTEST || owed.getPlaceholder();
+  }
+
+  private static OwedCase withLate(OwedCase known, OwedCase sent) {
+    boolean isNewer =
+        sent.getEpoch() == known.getEpoch()
+            ? sent.getReading() > known.getReading()
+            : sent.getEpoch() > known.getEpoch();
+    if (known.getKind() == Kind.KIND_WITHDRAWN) {
+      return isNewer || sent.getEpoch() != known.getEpoch() ? sent : known;
+    }
+    // A rerun has no save that could have cleared it, so a new sighting asks no more of that.
+    boolean asksMore =
+        sent.getStandingValue() > known.getStandingValue()
+            || (isNewer && sent.getHeardInEpoch() != CaseTrails.AFTER_END);
+    return asksMore
+        ? together(isNewer ? sent : known, isNewer ? known : sent)
+            .setHeardInEpoch(sent.getHeardInEpoch())
+            .build()
+        : known;
+  }
+
+  /** As {@link #record}, for an attempt whose lease was lost. */
+  public void recordLate(long batch, int index, int epoch, int heardIn) {
+    Predicate<OwedCase> rises =
+        it ->
+            it.getEpoch() == epoch
+                && it.getStanding() == Standing.STANDING_UNSPECIFIED
+                && it.getKind() != Kind.KIND_WITHDRAWN
+                && !it.getAfterSignal()
+                && !mayYetBeExcused(it);
+    change(
+        batch,
+        index,
+        all ->
+            all.replaceAll(
+                (_, it) ->
+                    rises.test(it)
+                        ? it.toBuilder()
+                            .setStanding(Standing.STANDING_SHOWN)
+                            .setHeardInEpoch(heardIn)
+                            .build()
+                        : it));
+  }
+
+  /** For a job that has just passed without these, and whose list has gone. */
+  public void keepForReruns(long batch, int index, List<OwedCase> missed) {
+    change(
+        batch,
+        index,
+        all ->
+            missed.forEach(
+                it ->
+                    all.put(
+                        it.getKey(),
+                        it.toBuilder().setHeardInEpoch(CaseTrails.AFTER_END).build())));
+  }
+
+  /** Up to format 11, late failures only forbade a skip, and changed nothing that was listed. */
+  public void addLateInOldFormat(Started job, int epoch, List<OwedCase> shown) {
     change(
         job.batch.id,
         job.index,
@@ -113,7 +192,8 @@ public final class OwedLists {
 
   /** Once another attempt has run, no message or verdict can refer to it. */
   private static boolean isSpent(OwedCase owed) {
-    return owed.getKind() == Kind.KIND_WITHDRAWN || isCrashInDoubt(owed);
+    return owed.getKind() == Kind.KIND_WITHDRAWN
+        || (isCrashInDoubt(owed) && owed.getHeardInEpoch() == 0);
   }
 
   private static OwedCase later(OwedCase known, OwedCase sent) {

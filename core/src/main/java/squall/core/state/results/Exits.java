@@ -38,7 +38,7 @@ public final class Exits {
     }
     report.getCasesBuilderList().forEach(Case.Builder::clearDetail);
     int epoch = report.getEpoch() == 0 ? job.epoch() : report.getEpoch();
-    return report.clearFailedCases().clearHeldTo().setEpoch(epoch).build();
+    return report.clearFailedCases().clearHeldTo().clearTrail().setEpoch(epoch).build();
   }
 
   public static boolean isExcused(Started job, Verdict verdict) {

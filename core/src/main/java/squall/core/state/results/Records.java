@@ -115,8 +115,13 @@ public final class Records {
    */
   public void addLastWords(long batch, int index, String text) {
     if (!text.isEmpty() && lastWords(batch, index).isEmpty()) {
-      store.put(TableKeys.lastWords(batch, index), text.getBytes(UTF_8));
+      setLastWords(batch, index, text);
     }
+  }
+
+  /** For a job that has succeeded, they say what failure was heard of afterwards. */
+  public void setLastWords(long batch, int index, String text) {
+    store.put(TableKeys.lastWords(batch, index), text.getBytes(UTF_8));
   }
 
   /** Empty if none have come. */

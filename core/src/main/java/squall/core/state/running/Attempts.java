@@ -13,6 +13,7 @@ import squall.api.Strikes;
 import squall.core.model.Codecs;
 import squall.core.model.Store;
 import squall.core.proto.EarlierAttempts;
+import squall.core.proto.LostLease;
 import squall.core.state.ApplyContext;
 import squall.core.state.TableKeys;
 
@@ -41,11 +42,27 @@ public final class Attempts {
 
   /** Oldest first. */
   public List<Attempt> of(Started job) {
+    return read(job).getAttemptsList();
+  }
+
+  /** Oldest first. It has none from formats up to 11. */
+  public List<LostLease> lostLeases(Started job) {
+    return read(job).getLostList();
+  }
+
+  private EarlierAttempts read(Started job) {
     if (job.attemptCount() == 0) {
-      return List.of();
+      return EarlierAttempts.getDefaultInstance();
     }
     byte[] bytes = job.attempts() != null ? job.attempts() : store.get(key(job));
-    return decode(Objects.requireNonNull(bytes, "A job's attempts are missing"));
+    return Codecs.parse(
+        EarlierAttempts.parser(), Objects.requireNonNull(bytes, "A job's attempts are missing"));
+  }
+
+  /** For the attempt that was added last. This outlasts its place in the list. */
+  public void addLostLease(Started job, LostLease lease) {
+    EarlierAttempts.Builder all = read(job).toBuilder().addLost(lease);
+    write(job, (all.getLostCount() > MOST_KEPT ? all.removeLost(0) : all).build());
   }
 
   /** Leaves room for the last attempt among those that are kept. */
@@ -189,12 +206,16 @@ public final class Attempts {
   }
 
   private void write(Started job, List<Attempt> all) {
-    byte[] bytes = encode(all);
+    write(job, read(job).toBuilder().clearAttempts().addAllAttempts(all).build());
+  }
+
+  private void write(Started job, EarlierAttempts all) {
+    byte[] bytes = all.toByteArray();
     boolean stored = isStored(job) || bytes.length > BYTES_IN_MEMORY;
     if (stored) {
       store.put(key(job), bytes);
     }
-    job.setAttempts(all.size(), stored ? null : bytes);
+    job.setAttempts(all.getAttemptsCount(), stored ? null : bytes);
   }
 
   /** For a job that ends. */
