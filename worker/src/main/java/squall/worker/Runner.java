@@ -71,10 +71,12 @@ public interface Runner {
     boolean askToSave();
 
     /**
-     * The same, but in a way that harms no job. One that has not begun to save by the end of the
-     * wait can again fail by itself, and says so with {@link Events#decided}.
+     * The same, but in a way that harms no job.
+     *
+     * @param mayFailLater one that has not begun to save by the end of the wait can again fail by
+     *     its exit, and says so with {@link Events#decided}
      */
-    default boolean askToSaveOrRunOn(long waitMs) {
+    default boolean askToSaveOrRunOn(long waitMs, boolean mayFailLater) {
       return askToSave();
     }
 

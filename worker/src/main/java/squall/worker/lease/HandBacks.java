@@ -61,9 +61,11 @@ public final class HandBacks {
    */
   public boolean request(HeldLease lease, HandBackReason why, Runnable onKeptRunning) {
     long waitMs = lease.saveTimeMs + LATE_MS;
+    // On a slow machine, an exit long after the signal may still be the answer to it.
+    boolean mayFailLater = !(why instanceof HandBackReason.MachineSlow);
     if (!lease.isStaying()
         || saveTimeLeftMs(lease) > 0
-        || !requireNonNull(lease.run()).askToSaveOrRunOn(waitMs)) {
+        || !requireNonNull(lease.run()).askToSaveOrRunOn(waitMs, mayFailLater)) {
       return false;
     }
     lease.onAskedToSave(why, scheduler.nowMs() + waitMs);

@@ -156,8 +156,8 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
     return saves.ask();
   }
 
-  boolean askToSaveOrRunOn(long waitMs) {
-    return saves.askOrRunOn(waitMs);
+  boolean askToSaveOrRunOn(long waitMs, boolean mayFailLater) {
+    return saves.askOrRunOn(waitMs, mayFailLater);
   }
 
   boolean wasToldToSave() {
@@ -441,7 +441,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
 
   /** No pass follows our signal, but a failed case is no pass, whatever the exit code. */
   private void afterLastReading() {
-    if (wanted && isPass() && saves.hasIgnoredSignal() && reports.showFailedCase()) {
+    if (wanted && isPass() && saves.mayFailByItsExit() && reports.showFailedCase()) {
       interruption = Outcome.OUTCOME_UNSPECIFIED;
       onOwnEnd();
       readReports();

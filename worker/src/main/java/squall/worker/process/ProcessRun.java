@@ -94,8 +94,8 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
   }
 
   @Override
-  public boolean askToSaveOrRunOn(long waitMs) {
-    return launch != null && launch.askToSaveOrRunOn(waitMs);
+  public boolean askToSaveOrRunOn(long waitMs, boolean mayFailLater) {
+    return launch != null && launch.askToSaveOrRunOn(waitMs, mayFailLater);
   }
 
   @Override

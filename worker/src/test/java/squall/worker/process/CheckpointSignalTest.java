@@ -229,7 +229,7 @@ class CheckpointSignalTest extends Bench {
       throws Exception {
     Files.writeString(dir.resolve("deaf"), "trap : USR1; " + AWAITS_GO + "; exit " + code);
     Job job = ready(wrapper, spec("USR1"));
-    job.run.askToSaveOrRunOn(0);
+    job.run.askToSaveOrRunOn(0, /* mayFailLater= */ true);
     job.saying("did not save");
     outside("touch go");
     assertThat(job.end().exitCode()).isEqualTo(code);
@@ -250,18 +250,30 @@ class CheckpointSignalTest extends Bench {
       strings = {"exit 0", "exit 77", "exit 138", "save late; exit 1", "save late; sleep 60"})
   void aLateAnswerAtTheEndOfASliceIsNoVerdict(String answer) throws Exception {
     Job job = ready("trap 'sleep 0.1; " + answer + "' USR1; " + AWAITS_GO, spec("USR1"));
-    job.run.askToSaveOrRunOn(0);
+    job.run.askToSaveOrRunOn(0, /* mayFailLater= */ true);
     job.end();
 
     assertThat(job.decided).isNull();
     assertThat(job.saves).hasSize(answer.contains("save") ? 1 : 0);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLateExitWithAnErrorStandsAfterASliceButNotAfterAMove(boolean isSlice) throws Exception {
+    Job job = ready("trap : USR1; " + AWAITS_GO + "; exit 1", spec("USR1"));
+    job.run.askToSaveOrRunOn(0, /* mayFailLater= */ isSlice);
+    job.saying("did not save");
+    outside("touch go");
+
+    assertThat(job.end().exitCode()).isOne();
+    assertThat(job.decided != null).isEqualTo(isSlice);
+  }
+
   @Test
   void aTestThatDiesOfTheSignalLateIsNeitherSavedNorAFailure() throws Exception {
     Files.writeString(dir.resolve("slow"), "trap 'sleep 0.3; exit 1' USR1; " + AWAITS_GO);
     Job job = ready("sh $DIR/slow; save wrong; exit 1", spec("USR1"));
-    job.run.askToSaveOrRunOn(0);
+    job.run.askToSaveOrRunOn(0, /* mayFailLater= */ true);
 
     assertThat(job.end().cause()).isEqualTo(CAUSE_SIGNAL_UNANSWERED);
     assertThat(job.decided).isNull();
@@ -272,7 +284,7 @@ class CheckpointSignalTest extends Bench {
   @CsvSource({":, 0", "trap : USR1, 7"})
   void aJobThatDoesNotSaveAtTheEndOfASliceRunsOn(String trap, int code) throws Exception {
     Job job = ready(trap + "; " + AWAITS_GO + "; exit " + code, spec("USR1"));
-    job.run.askToSaveOrRunOn(0);
+    job.run.askToSaveOrRunOn(0, /* mayFailLater= */ true);
     job.saying("did not save");
     outside("touch go");
 
@@ -285,7 +297,7 @@ class CheckpointSignalTest extends Bench {
     Job job =
         ready(
             "trap '[ $((n += 1)) = 2 ] && save last; echo heard' USR1; " + AWAITS_GO, spec("USR1"));
-    job.run.askToSaveOrRunOn(0);
+    job.run.askToSaveOrRunOn(0, /* mayFailLater= */ true);
     job.saying("heard").run.askToSave();
     job.end();
 

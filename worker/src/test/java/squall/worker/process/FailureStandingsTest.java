@@ -28,7 +28,7 @@ class FailureStandingsTest extends Bench {
     String rest = passes ? "k 1 - crc" : "ok 1 - crc";
     Job job = start(sliced("printf '1..1\\n" + start + "'; " + AWAIT_GO + "echo '" + rest + "'"));
 
-    job.saying("1..1\n" + start).run.askToSaveOrRunOn(0);
+    job.saying("1..1\n" + start).run.askToSaveOrRunOn(0, /* mayFailLater= */ true);
     job.saying(IGNORED);
     go();
 
@@ -42,7 +42,7 @@ class FailureStandingsTest extends Bench {
     lease.getSpecBuilder().addSecrets("LICENCE");
     Job job = start(lease);
 
-    job.saying("up ").run.askToSaveOrRunOn(0);
+    job.saying("up ").run.askToSaveOrRunOn(0, /* mayFailLater= */ true);
     job.saying(IGNORED);
     go();
 
@@ -167,7 +167,7 @@ class FailureStandingsTest extends Bench {
 
   private Job ignoringItsSignal(String then) throws Exception {
     Job job = start(sliced("trap : USR1; echo $$ > $SQUALL_SAVER; echo 1..1; " + AWAIT_GO + then));
-    job.saying("1..1").run.askToSaveOrRunOn(0);
+    job.saying("1..1").run.askToSaveOrRunOn(0, /* mayFailLater= */ true);
     job.saying(IGNORED);
     go();
     return job;

@@ -73,6 +73,7 @@ public final class SaveChannel
   private volatile long sentinelsBefore;
 
   private boolean mustGo;
+  private boolean mayFailLater;
   private boolean answered;
 
   /** It has saved since its signal, whether or not that save counts. */
@@ -132,11 +133,12 @@ public final class SaveChannel
         });
   }
 
-  public boolean askOrRunOn(long waitMs) {
+  public boolean askOrRunOn(long waitMs, boolean mayFailLater) {
     return request == null
         && withSignal(
             signal -> {
               if (conditions.shortage() == null) {
+                this.mayFailLater = mayFailLater;
                 findAndSend(signal, waitMs, SEARCHES, this::noteUnanswered);
               }
             });
@@ -213,14 +215,14 @@ public final class SaveChannel
     if (request == null) {
       return mustGo;
     }
-    boolean failedByItself =
-        end.outcome() != Outcome.OUTCOME_UNSPECIFIED
-            || (!isPass && !request.isSignalsCode(end.exitCode()));
-    return !(isIgnored(request) && failedByItself);
+    return end.outcome() != Outcome.OUTCOME_UNSPECIFIED
+        ? !isIgnored(request)
+        : !mayFailByItsExit() || isPass || request.isSignalsCode(end.exitCode());
   }
 
-  public boolean hasIgnoredSignal() {
-    return request != null && isIgnored(request);
+  /** Whether it has plainly ignored the signal for the end of its slice. */
+  public boolean mayFailByItsExit() {
+    return request != null && isIgnored(request) && mayFailLater;
   }
 
   private boolean isIgnored(SaveRequest sent) {
@@ -391,7 +393,7 @@ public final class SaveChannel
       noteUnanswered();
       file.awaitAnswer(true);
       requireNonNull(request).letJobRunOn();
-      if (hasIgnoredSignal()) {
+      if (isIgnored(request)) {
         failures.onSignalIgnored();
       }
     }
