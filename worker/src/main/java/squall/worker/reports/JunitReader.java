@@ -207,6 +207,7 @@ public final class JunitReader {
                     .distinct()
                     .collect(Collectors.joining(".")))
             .setRunMs((int) (number("time") * 1_000 + 0.5));
+    boolean hasTitle = xml.getAttributeValue(null, "name") != null;
     boolean fromPython = attribute("file").endsWith(".py");
     String status = Ascii.toLowerCase(attribute("status"));
     // GoogleTest before 1.13 has no other sign of a suite's failed set-up.
@@ -238,6 +239,11 @@ public final class JunitReader {
     boolean failed = found.getState() == CaseState.CASE_STATE_FAILED;
     if (failed && found.getDetail().isBlank()) {
       found.setDetail(output);
+    }
+    // Jest lists a test whose title is empty. The one in which pytest gave up has no such
+    // attribute.
+    if (found.getName().isEmpty() && hasTitle && found.getState() == CaseState.CASE_STATE_PASSED) {
+      found.setName("(empty title)");
     }
     if (found.getName().isEmpty()) {
       addNameless(found, members);

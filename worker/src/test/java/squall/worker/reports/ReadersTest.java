@@ -121,6 +121,7 @@ class ReadersTest {
           <testsuite><testcase name='a' time='x' status='FAILED'/></testsuite>               | -a |
           <testsuite><group><testcase name='a'><error/></testcase></group></testsuite>       | -a |
           <testsuite><testcase name='a'/><error message='no board'/></testsuite>             | +a, -(suite) |
+          <testsuite><testcase name='a'/><testcase classname='' name=' '/></testsuite>       | +a, +(empty title) |
           <testsuite><testcase name='a'/><testcase time='0.000'/></testsuite>                | +a | cut short
           <testsuite errors='1'><testcase name='a'/></testsuite>                             | +a | counts a failure
           <testsuite><testcase name='a'/></testsuite><testsuite/>                            | +a | no JUnit report
