@@ -28,14 +28,30 @@ import squall.api.SameCases;
  * this attempt could be meant.
  */
 final class CasePlaces {
+  private static final String UUID = "\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12}";
+  private static final String DATE =
+      "(?:20\\d\\d[-_.]?(?:0[1-9]|1[0-2])[-_.]?[0-3]\\d|[0-3]\\d[-_.][0-3]\\d[-_.]20\\d\\d)";
+  private static final String CLOCK =
+      "(?:[01]\\d|2[0-3])%1$s[0-5]\\d(?:%1$s[0-5]\\d(?:\\.?\\d{3,9})?)?";
+
+  /** A UUID, a date, a time of day or a Unix time. Any other number may be a board's. */
+  private static final Pattern TIMES =
+      Pattern.compile(
+          UUID
+              + "|(?<!\\d)(?:%s(?:[-_.T ]?%s)?|%s|1[5-9]\\d{8}(?:\\.\\d++|(?:\\d{3}){0,3}))Z?(?!\\d)"
+                  .formatted(DATE, CLOCK.formatted("[-_.:]?"), CLOCK.formatted(":")));
+
   /** A UUID, a long number, or numbers that are no part of a word such as stm32f103. */
   private static final Pattern NUMBERS =
       Pattern.compile(
-          "\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12}|\\d{8,}+(?:[-_.:T]\\d++){0,9}"
+          UUID
+              + "|\\d{8,}+(?:[-_.:T]\\d++){0,9}"
               + "|(?<!\\p{Alnum})\\d++(?:[-_.:T]\\d++){0,9}Z?(?!\\p{Alnum})");
 
-  /** Fewer are a board's or a shard's number, and more a time or a process's ID. */
-  private static final int DIGITS_THAT_CHANGE = 4;
+  /**
+   * For a comparison: fewer are a board's or a shard's number, and more a time or a process's ID.
+   */
+  static final int DIGITS_THAT_CHANGE = 4;
 
   /** What a report's path has until the report is whole, and Surefire's name of a nested class. */
   private static final Pattern DRAFT_OR_NESTED =
@@ -53,15 +69,24 @@ final class CasePlaces {
    */
   record Report(int source, String path, String name) {
     static Report of(int source, String path, String jobId) {
-      return new Report(source, path, nameOfReport(path, jobId, DIGITS_THAT_CHANGE));
+      return new Report(source, path, nameOfReport(path, jobId));
     }
   }
 
-  /** A path without its job's ID, and without numbers of so many digits. */
-  static String nameOfReport(String path, String jobId, int digits) {
+  /** A path without its job's ID, times and hashes. */
+  static String nameOfReport(String path, String jobId) {
+    return TIMES.matcher(plain(path, jobId)).replaceAll("#");
+  }
+
+  /** Its name in what 0.5.0 has stored, which lacks all numbers of so many digits. */
+  static String oldNameOfReport(String path, String jobId, int digits) {
+    return steady(plain(path, jobId), digits);
+  }
+
+  private static String plain(String path, String jobId) {
     String plain = jobId.isEmpty() ? path : path.replace(jobId, "#");
     String whole = DRAFT_OR_NESTED.matcher(plain).replaceAll("");
-    return steady(DIGEST.matcher(whole).replaceAll("#"), digits);
+    return DIGEST.matcher(whole).replaceAll("#");
   }
 
   /** A case as it was read. Its name has yet to be numbered. */

@@ -52,7 +52,12 @@ final class Clearing {
     this.lease = lease;
     this.reading = reading;
     cases = reading.cases;
-    reports = reading.namesOfReports();
+    reports = new HashSet<>(reading.namesOfReports());
+    for (CasePlaces.Report report : reading.reports.keySet()) {
+      reports.add(
+          CasePlaces.oldNameOfReport(
+              report.path(), lease.getJobId(), CasePlaces.DIGITS_THAT_CHANGE));
+    }
     Set<String> stems = new HashSet<>();
     Set<String> wanted = new HashSet<>();
     for (OwedCase one : owed) {

@@ -27,8 +27,8 @@ import squall.worker.reports.CasePlaces.Found;
  * fails anyway lists only the owed cases that no earlier result shows.
  */
 final class Judgement {
-  /** A path with so many is named by the time, and the next attempt's will differ in them. */
-  private static final int DIGITS_OF_TIME = 8;
+  /** Saves of 0.5.0 name an unfinished report without its numbers of so many digits. */
+  private static final int DIGITS_IN_OLD_SAVES = 8;
 
   private final Lease lease;
   private final Reading reading;
@@ -62,11 +62,6 @@ final class Judgement {
         skips.put(reading.cases.get(i).one().getName(), i);
       }
     }
-  }
-
-  /** How a save names a report that has not ended. */
-  static String nameOfUnfinished(String path, Lease lease) {
-    return CasePlaces.nameOfReport(path, lease.getJobId(), DIGITS_OF_TIME);
   }
 
   /** A case that was cleared is listed as flaky, even if only the saved work has run it. */
@@ -174,11 +169,15 @@ final class Judgement {
   }
 
   private void failUnfinished() {
-    Set<String> written = new HashSet<>();
-    reading.reports.keySet().forEach(it -> written.add(nameOfUnfinished(it.path(), lease)));
+    Set<String> written = new HashSet<>(reading.namesOfReports());
+    for (CasePlaces.Report report : reading.reports.keySet()) {
+      written.add(CasePlaces.oldNameOfReport(report.path(), lease.getJobId(), DIGITS_IN_OLD_SAVES));
+    }
     for (String report : lease.getCheckpoint().getFailures().getUnfinishedList()) {
       if (!written.contains(report)) {
-        String why = "It was cut short at the save, and not written again";
+        String why =
+            "It was cut short at the save, and not written again. Give a report the same name in"
+                + " each attempt";
         fail(
             Optional.empty(),
             List.of(report),

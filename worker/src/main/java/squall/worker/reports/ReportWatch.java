@@ -149,7 +149,7 @@ public final class ReportWatch {
   public Optional<SavedFailures> forSave() {
     Set<String> unfinished = new LinkedHashSet<>();
     for (Written one : written) {
-      String name = Judgement.nameOfUnfinished(one.report().path(), lease);
+      String name = one.report().name();
       unwritten.remove(name);
       if (!reportOf(one).isWhole && mayBeLeftOut(one.source())) {
         unfinished.add(name);

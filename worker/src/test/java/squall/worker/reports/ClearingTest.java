@@ -57,8 +57,13 @@ class ClearingTest {
           a.xml=[B;+B/b;-/;] | a.xml=[B;~B/b;];[C;+C/c;] | a.xml=[B;+B/b;]
           a.tap=1..2;ok a;not ok teardown_file failed | a.tap=1..2;ok a # skip;ok b | a.tap=1..2;ok a;ok b # skip
           a.tap=1..1;not ok 1 - a {;    not ok 1 - b;    ok 2 - c # SKIP;} | a.tap=1..1;    ok 1 - c;ok 1 - a | a.tap=1..1;    ok 1 - b;    ok 2 - c # SKIP;ok 1 - a
-          a-1700.tap=1..1;not ok r & b-1700.tap=1..1;ok r | b-1800.tap=1..1;ok r & c.tap=1..1;ok r | a-1800.tap=1..1;ok r & b-1800.tap=1..1;ok r
-          1001.tap=1..1;not ok r & 1002.tap=1..1;ok r | 1002.tap=1..1;ok r | 2001.tap=1..1;ok r & 2002.tap=1..1;ok r
+          a-17:00.tap=1..1;not ok r & b-17:00.tap=1..1;ok r | b-18:00.tap=1..1;ok r & c.tap=1..1;ok r | a-18:00.tap=1..1;ok r & b-18:00.tap=1..1;ok r
+          1700001001.tap=1..1;not ok r & 1700001002.tap=1..1;ok r | 1700001002.tap=1..1;ok r | 1700002001.tap=1..1;ok r & 1700002002.tap=1..1;ok r
+          board-7100.xml=-C/r | board-7200.xml=+C/r | board-7100.xml=+C/r
+          sn-48151623.xml=-C/r | sn-48151642.xml=+C/r | sn-48151623.xml=+C/r
+          7100-20270110093000.xml=-C/r | 7200-20270110093512.xml=+C/r | 7100-20270111000102.xml=+C/r
+          2027-01-10T09-30-00Z-7100.xml=-C/r | 2027-01-10T09-35-12Z-7200.xml=+C/r | 2027-01-10T09-35-12Z-7100.xml=+C/r
+          7100.1700000000123.xml=-C/r | 7200.1700000090456.xml=+C/r | 7100.1700000090456.xml=+C/r
           a.tap=1..2;ok r & b.tap=1..1;ok r | b.tap=1..1;ok r | a.tap=1..2;ok r;ok s
           a.tap=1..1;not ok 1 b # timeout after 4s | a.tap=1..1;ok 1 c | a.tap=1..1;ok 1 b
           a.tap=1..2;not ok 1 - /w/1/f.test.js;ok 2 - c | a.tap=1..1;ok 1 - c | a.tap=1..2;ok 1 - b;ok 2 - c
@@ -143,7 +148,7 @@ class ClearingTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"80, a, a", "80, a-1700, a-1800", "400, a, a"})
+  @CsvSource({"80, a, a", "80, a-1700000000, a-1800000000", "400, a, a"})
   void afterManyFailuresARerunMayGetFurther(int count, String first, String then)
       throws IOException {
     String many =
@@ -169,10 +174,12 @@ class ClearingTest {
           after.contains("+")
               && IntStream.range(0, before.length())
                   .allMatch(i -> before.charAt(i) != '-' || after.charAt(i) == '+');
-      OwedCases failed = owedBy(reports(format, before, "-1700", random));
+      OwedCases failed = owedBy(reports(format, before, "-1700000000", random));
 
       CaseReport rerun =
-          run(reports(format, after, round % 2 == 0 ? "-1700" : "-1800", random), failed);
+          run(
+              reports(format, after, round % 2 == 0 ? "-1700000000" : "-1800000000", random),
+              failed);
 
       assertThat(!CaseReports.fails(rerun)).as("'%s', then '%s'", before, after).isEqualTo(passes);
     }
@@ -308,6 +315,14 @@ class ClearingTest {
     }
 
     assertThat(!CaseReports.fails(run(rerun, owed))).isEqualTo(passes);
+  }
+
+  @Test
+  void aFailureThatWasStoredWithoutItsReportsNumberCanStillBeCleared() throws IOException {
+    OwedCases.Builder owed = owedBy("board-7100.xml=-C/r").toBuilder();
+    owed.getCasesBuilder(0).setReports(0, "board-#.xml");
+
+    assertThat(CaseReports.fails(run("board-7100.xml=+C/r", owed.build()))).isFalse();
   }
 
   @Test

@@ -1,6 +1,7 @@
 package squall.worker.reports;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Ticker;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -201,6 +203,7 @@ class ReportWatchTest {
     "a.xml, <testsuite/>, b.tap, 0",
     "a.tap, 1..2;ok 1;, a.tap, 0",
     "a.part.tap, 1..2;ok 1;, a.tap, 0",
+    "a-48151623.tap, 1..2;ok 1;, a-48151642.tap, 1",
     "a-1700000000.tap, 1..2;ok 1;, a-1700000090.tap, 0"
   })
   void aReportThatWasCutShortMustBeWrittenAgain(String name, String text, String next, int standing)
@@ -422,6 +425,20 @@ class ReportWatchTest {
     resume();
 
     assertThat(end("a.tap", after.replace(';', '\n')).isEmpty()).isEqualTo(passes);
+  }
+
+  /** See journal/bugs/report-named-by-its-attempt.md. */
+  @Test
+  @Tag("known-issue")
+  void aSoundSuiteThatResumesMayNameItsReportByItsAttempt() throws IOException {
+    save("report-1.tap", "1..2\nok - crc\n");
+    lease.setAttempt(2);
+    resume();
+
+    List<String> failures = end("report-2.tap", "1..2\nok - crc\nok - soak\n");
+
+    assertThatThrownBy(() -> assertThat(failures).as("its failures").isEmpty())
+        .hasMessageContaining("its failures");
   }
 
   @Test
