@@ -84,14 +84,12 @@ public final class Owed {
     return unknown;
   }
 
-  /** What a lease's {@code runs} have for all that came after another run had ended. */
+  /** What a lease lists among its runs for all that came after another run had ended. */
   public static String nameOfLate(String run, List<OwedCase> late) {
     return run + LATE + digest(late);
   }
 
-  /**
-   * Whether one of a lease's {@code runs} stands for late word, which fails no pass that lacks it.
-   */
+  /** Whether one of a lease's runs stands for late word, which fails no pass that lacks it. */
   public static boolean isLate(String run) {
     return run.contains(LATE);
   }
