@@ -145,6 +145,7 @@ A file describes the code of its own time, and its figures are of the commits th
 - [One list of owed failures for each job](owed-cases.md)
 - [Test cases, and comparing two sweeps](test-cases.md). **Partly superseded** by [owed failures](owed-cases.md)
 - [A rerun stands only for the same test, and doubt in a table stops it](gates.md)
+- [One verdict, however it is asked for](one-verdict.md)
 - [Jobs that start at most once](at-most-once.md)
 - [Wrong passes that begin at submission](wrong-passes-at-submission.md)
 - [Files are checked by their bytes](check-bytes.md)

@@ -1,5 +1,7 @@
 package squall.api;
 
+import static java.lang.Math.toIntExact;
+
 /** The arithmetic of jobs' states, the same for clients and servers. */
 public final class JobCounts {
   private JobCounts() {}
@@ -18,7 +20,13 @@ public final class JobCounts {
         .setFlaky(job.getFlaky() ? 1 : 0)
         .setSkipped(job.getResult().getSkipped() ? 1 : 0)
         .setWaived(job.hasWaiver() ? 1 : 0)
+        .setSkippedFailure(job.getSkippedFailure())
         .build();
+  }
+
+  /** What so many tests count as while their passes wait for an unsettled run. */
+  public static Counts undecided(long tests) {
+    return Counts.newBuilder().setTotal(tests).setRunning(tests).build();
   }
 
   /** Adds one set of counts to another. */
@@ -35,6 +43,23 @@ public final class JobCounts {
         .setWaived(sum.getWaived() + more.getWaived())
         .setProvisional(sum.getProvisional() + more.getProvisional())
         .setSkippedFailure(sum.getSkippedFailure() || more.getSkippedFailure());
+  }
+
+  /** Gives a sweep these counts of its jobs. */
+  public static Sweep.Builder copyTo(Sweep.Builder sweep, Counts counts) {
+    return sweep
+        .setTotal(toIntExact(counts.getTotal()))
+        .setQueued(toIntExact(counts.getQueued()))
+        .setRunning(toIntExact(counts.getRunning()))
+        .setSucceeded(toIntExact(counts.getSucceeded()))
+        .setFailed(toIntExact(counts.getFailed()))
+        .setCancelled(toIntExact(counts.getCancelled()))
+        .setHeld(toIntExact(counts.getHeld()))
+        .setFlaky(toIntExact(counts.getFlaky()))
+        .setSkipped(toIntExact(counts.getSkipped()))
+        .setWaived(toIntExact(counts.getWaived()))
+        .setProvisional(toIntExact(counts.getProvisional()))
+        .setSkippedFailure(counts.getSkippedFailure());
   }
 
   public static boolean hasEnded(Job job) {

@@ -9,6 +9,11 @@ public final class JobRecords {
     return job.hasLeftAtCancel() ? job.getLeftAtCancel() : job.getResult();
   }
 
+  /** The same, to be changed. */
+  public static Result.Builder files(Job.Builder job) {
+    return job.hasLeftAtCancel() ? job.getLeftAtCancelBuilder() : job.getResultBuilder();
+  }
+
   /** Where it runs or last ran, or "". A machine that only recorded its result does not count. */
   public static String machine(Job job) {
     if (job.getResult().hasRanOn()) {

@@ -16,6 +16,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import squall.api.Job;
+import squall.api.JobState;
 import squall.api.ListActionsRequest;
 import squall.api.ListJobsRequest;
 
@@ -41,8 +43,20 @@ class ExportTest {
   void aCommandThatWouldMisreadItIsToldOfALaterFormat() {
     export("s4qo", file);
 
-    assertThat(file).content().startsWith("{\"export\":{\"format\":3,");
+    assertThat(file).content().startsWith("{\"export\":{\"format\":4,");
     assertThat(desk.run("status", "--from=" + file).out()).contains("1 failed");
+  }
+
+  /** This cluster has no store, and so cannot give the list. */
+  @Test
+  void aCancelledJobsStoredListCountsAsAResultsDoes() {
+    Job.Builder cancelled = job(2, JobState.JOB_STATE_CANCELLED);
+    cancelled.getLeftAtCancelBuilder().setFileCount(600).getFileListBuilder().setName("list");
+    cluster.replace("s4qo", cancelled);
+
+    assertThat(export("s4qo", file).err()).contains("counted, but not listed");
+    assertThat(export("s4qo --allow-missing-lists", file).exitCode()).isZero();
+    assertThat(desk.run("delete", "--from=" + file).err()).contains("lacks the list");
   }
 
   @Test

@@ -48,6 +48,7 @@ import squall.api.ListJobsRequest;
 import squall.api.ListSweepsReply;
 import squall.api.ListSweepsRequest;
 import squall.api.LogsReply;
+import squall.api.Release;
 import squall.api.Result;
 import squall.api.Selector;
 import squall.api.StageRowsReply;
@@ -67,6 +68,7 @@ public final class FakeCluster extends JobsGrpc.JobsImplBase implements AutoClos
   private static final int PAGE = 2;
 
   private long deletes;
+  private volatile boolean findsNoReruns;
   private final Map<String, Sweep> sweeps = new ConcurrentHashMap<>();
   private final List<Job> jobs = new CopyOnWriteArrayList<>();
   private final List<Message> requests = new CopyOnWriteArrayList<>();
@@ -87,7 +89,8 @@ public final class FakeCluster extends JobsGrpc.JobsImplBase implements AutoClos
   private static final class Admin extends AdminGrpc.AdminImplBase {
     @Override
     public void getCluster(ClusterStatusRequest request, StreamObserver<ClusterStatus> to) {
-      to.onNext(ClusterStatus.newBuilder().setClusterId("c0ffee").build());
+      to.onNext(
+          ClusterStatus.newBuilder().setClusterId("c0ffee").setApiLevel(Release.API_LEVEL).build());
       to.onCompleted();
     }
   }
@@ -126,6 +129,11 @@ public final class FakeCluster extends JobsGrpc.JobsImplBase implements AutoClos
     for (Job.Builder job : members) {
       jobs.add(job.setId(Ids.ofSweepJob(id, job.getIndex())).build());
     }
+  }
+
+  /** Until then it answers as a server does that cannot fold them. */
+  public void findNoReruns() {
+    findsNoReruns = true;
   }
 
   /** Puts a job in the place of the one with its index. */
@@ -262,7 +270,12 @@ public final class FakeCluster extends JobsGrpc.JobsImplBase implements AutoClos
 
   @Override
   public void count(Selector request, StreamObserver<Counts> to) {
-    answer(request, to, () -> tally(select(request)).toBuilder().setDeleteMark(deletes).build());
+    Counts.Builder folded = Counts.newBuilder();
+    if (request.getWithReruns() && findsNoReruns) {
+      folded.setReruns(0);
+    }
+    answer(
+        request, to, () -> folded.mergeFrom(tally(select(request))).setDeleteMark(deletes).build());
   }
 
   @Override

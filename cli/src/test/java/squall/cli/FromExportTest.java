@@ -160,8 +160,8 @@ class FromExportTest {
       Path file = Files.write(dir.resolve("bad.jsonl"), bytes);
       COMMANDS.forEach(command -> assertRefused(file, command, "bad.jsonl is not a whole export"));
     }
-    Path later = Files.writeString(dir.resolve("later"), text.replaceFirst(":3,", ":4,"));
-    assertRefused(later, "status", "is an export of format 4");
+    Path later = Files.writeString(dir.resolve("later"), text.replaceFirst(":4,", ":5,"));
+    assertRefused(later, "status", "is an export of format 5");
   }
 
   @Test

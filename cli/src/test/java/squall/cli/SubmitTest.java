@@ -108,6 +108,7 @@ class SubmitTest {
 
   @Test
   void waitingKeepsStdoutForTheIdAndExitsWithTheVerdict() {
+    cluster.findNoReruns();
     cluster.addSweep("s1", "", job(1, JobState.JOB_STATE_FAILED));
     Desk.Run run = desk.run("submit", "--array", "1", "--wait", "--", "false");
     assertThat(run.out()).isEqualTo("s1\n");

@@ -19,7 +19,7 @@ import squall.api.Result;
  * a download's work, so this lets other threads do that, or none.
  *
  * @param bytes a serialized {@link Job}
- * @param hasFileList its result names a list of files in the store
+ * @param hasFileList its result, or what it left at a cancel, names a list of files in the store
  * @param hasReport its result or a failed attempt has test cases
  */
 public record ListedJob(
@@ -29,7 +29,8 @@ public record ListedJob(
     int index,
     String filesDigest,
     boolean hasFileList,
-    boolean hasReport) {
+    boolean hasReport,
+    boolean unsettled) {
   private static final int FILE_LIST = 1;
   private static final int REPORT = 2;
 
@@ -49,7 +50,8 @@ public record ListedJob(
           case Job.STATE_FIELD_NUMBER -> job.setStateValue(in.readEnum());
           case Job.INDEX_FIELD_NUMBER -> job.setIndex(in.readUInt32());
           case Job.SPEC_FIELD_NUMBER -> filesDigest = filesDigest(in, filesDigest);
-          case Job.RESULT_FIELD_NUMBER -> parts |= parts(in);
+          case Job.UNSETTLED_FIELD_NUMBER -> job.setUnsettled(in.readBool());
+          case Job.RESULT_FIELD_NUMBER, Job.LEFT_AT_CANCEL_FIELD_NUMBER -> parts |= parts(in);
           case Job.ATTEMPTS_FIELD_NUMBER -> parts |= report(in, Attempt.REPORT_FIELD_NUMBER);
           case Job.FAILURE_BEFORE_CANCEL_FIELD_NUMBER ->
               parts |= report(in, FailureBeforeCancel.REPORT_FIELD_NUMBER);
@@ -66,7 +68,8 @@ public record ListedJob(
         job.hasIndex() ? job.getIndex() : -1,
         filesDigest,
         (parts & FILE_LIST) != 0,
-        (parts & REPORT) != 0);
+        (parts & REPORT) != 0,
+        job.getUnsettled());
   }
 
   /** If not, its index is -1. */

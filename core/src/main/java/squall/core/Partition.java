@@ -130,6 +130,7 @@ public final class Partition {
     if (commands.hasTickMs()) {
       overdue = leases.tick(commands.getTickMs(), commands.getGentleTick(), commands.getGraceMs());
       state.meter.chargeRunning(state.transitions.running());
+      state.prerequisites.settleDue();
       state.wholeQueues.rewriteSome();
       state.pruner.pruneSome();
       state.deletedKeys.clearSome();
@@ -323,6 +324,7 @@ public final class Partition {
   /** Whether any job is running or backing off, or ticks have other work to carry on. */
   public boolean hasTimers() {
     return state.transitions.hasTimers()
+        || state.lastWords.areAwaited()
         || state.meter.hasRecentUse()
         || !state.queueActions.pending().isEmpty()
         || state.pruner.isBehind()

@@ -15,11 +15,13 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import squall.api.CaseReport;
 import squall.api.Counts;
 import squall.api.Job;
+import squall.api.JobCounts;
 import squall.api.JobSpec;
 import squall.api.JobState;
 import squall.api.Lease;
@@ -64,6 +66,11 @@ class RunsInAnyOrderTest {
     boolean hasFailed;
     boolean waived;
 
+    /** Its lease when it was cancelled, until its holder's last words or that lease's end. */
+    @Nullable Lease unheard;
+
+    long cancelledAtMs;
+
     Run(JobId id) {
       this.id = id;
     }
@@ -91,6 +98,7 @@ class RunsInAnyOrderTest {
   private Random random = new Random(0);
   private JobSpec.Builder suite = spec();
   private int step;
+  private long nowMs;
 
   static IntStream seeds() {
     return IntStream.range(0, 60);
@@ -114,6 +122,7 @@ class RunsInAnyOrderTest {
       }
       while (partition.deliverParcel(partition) != null) {}
       noteEnds();
+      hearLastWords();
       TESTS.forEach(this::checkFold);
       dependants.removeIf(this::isDecided);
       lease();
@@ -165,6 +174,7 @@ class RunsInAnyOrderTest {
 
   private void loseMachines() {
     partition.letLeasesLapse();
+    nowMs += TestPartition.LEASE_MS + 1_000;
     leases.clear();
   }
 
@@ -209,6 +219,7 @@ class RunsInAnyOrderTest {
       // A pass or a skip that the partition has refused for an earlier failure uses a retry.
       run.hasFailed |= job.getAttemptsList().getLast().getOutcome() == Outcome.OUTCOME_FAILED;
       partition.advance(1_000);
+      nowMs += 1_000;
     }
   }
 
@@ -238,9 +249,29 @@ class RunsInAnyOrderTest {
             case JOB_STATE_CANCELLED -> End.CANCELLED;
             default -> End.OPEN;
           };
+      if (run.end == End.CANCELLED) {
+        run.unheard =
+            leases.stream().filter(it -> partition.id(it).equals(run.id)).findAny().orElse(null);
+        run.cancelledAtMs = nowMs;
+      }
       assertThat(job.hasFailureBeforeCancel()).isEqualTo(run.end == End.CANCELLED && run.hasFailed);
       assertThat(run.end == End.SKIPPED && run.hasFailed).as("a skip after a failure").isFalse();
     }
+  }
+
+  private void hearLastWords() {
+    for (Run run : runs) {
+      if (run.unheard != null && step % 7 == 0) {
+        partition.send(partition.report(run.unheard).setLastWords(Verdict.getDefaultInstance()));
+        run.unheard = null;
+      } else if (nowMs - run.cancelledAtMs > TestPartition.LEASE_MS) {
+        run.unheard = null;
+      }
+    }
+  }
+
+  private boolean awaitsLastWords(int test) {
+    return runsOf(test).anyMatch(run -> run.unheard != null);
   }
 
   /** Of the runs that say most, the last result, or else the newest. */
@@ -275,7 +306,12 @@ class RunsInAnyOrderTest {
         .containsExactly(standing.id.toString());
     Counts counts = partition.count(scope);
     boolean passes = counts.getSucceeded() + counts.getWaived() == 1;
-    assertThat(passes).isEqualTo(standing.passesGate());
+    boolean waits = standing.passesGate() && awaitsLastWords(test);
+    assertThat(passes).isEqualTo(standing.passesGate() && !waits);
+    if (waits) {
+      assertThat(counts).isEqualTo(JobCounts.undecided(1));
+      return;
+    }
     Optional<Run> last =
         runsOf(test).filter(Run::isFailure).max(Comparator.comparingInt(run -> run.endedAt));
     if (passes && last.isPresent()) {
@@ -317,7 +353,7 @@ class RunsInAnyOrderTest {
     while (partition.deliverParcel(partition) != null) {}
     assertThat(partition.job(dependant.id).getState())
         .isEqualTo(cancelled ? JobState.JOB_STATE_CANCELLED : JobState.JOB_STATE_QUEUED);
-    return over;
+    return cancelled || (over && dependant.tests.stream().noneMatch(this::awaitsLastWords));
   }
 
   private Stream<Run> runsOf(int test) {

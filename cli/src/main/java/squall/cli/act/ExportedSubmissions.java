@@ -22,6 +22,7 @@ import squall.api.FailedAttempts;
 import squall.api.Ids;
 import squall.api.Job;
 import squall.api.JobCounts;
+import squall.api.JobRecords;
 import squall.api.Result;
 import squall.api.Sweep;
 import squall.cli.CliException;
@@ -34,6 +35,7 @@ final class ExportedSubmissions implements ExportFile.Visitor {
   /** By sweep, or else by the jobs that go together. */
   private final Multiset<String> waivers = HashMultiset.create();
 
+  private final Multiset<String> failuresBeforeCancel = HashMultiset.create();
   private final Multiset<String> endedBySweep = HashMultiset.create();
   private final SetMultimap<String, String> rerunsOf = LinkedHashMultimap.create();
   private final List<String> jobs = new ArrayList<>();
@@ -87,6 +89,8 @@ final class ExportedSubmissions implements ExportFile.Visitor {
     } else {
       for (String member : Traverser.forTree(this::reruns).breadthFirst(id)) {
         exported.setWaived(exported.getWaived() + waivers.count(member));
+        exported.setFailuresBeforeCancel(
+            exported.getFailuresBeforeCancel() + failuresBeforeCancel.count(member));
         exported.setMayLackRuns(
             exported.getMayLackRuns() || requireNonNull(sweeps.get(member)).getMayLackRuns());
         if (!member.equals(id)) {
@@ -132,12 +136,15 @@ final class ExportedSubmissions implements ExportFile.Visitor {
     if (job.hasWaiver()) {
       waivers.add(sweep.isEmpty() ? Ids.batchOf(job.getId()) : sweep);
     }
-    if (lacksStoredList(job.getResult())
+    if (job.hasFailureBeforeCancel()) {
+      failuresBeforeCancel.add(sweep);
+    }
+    if (lacksStoredList(JobRecords.files(job))
         || FailedAttempts.withReports(job).stream()
             .anyMatch(it -> lacksStoredList(it.getResult()))) {
       lacksList = job.getId();
     }
-    if (!JobCounts.hasEnded(job)) {
+    if (!JobCounts.hasEnded(job) || job.getUnsettled()) {
       unfinished++;
     } else if (sweep.isEmpty()) {
       jobs.add(job.getId());

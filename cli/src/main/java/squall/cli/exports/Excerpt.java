@@ -57,6 +57,7 @@ final class Excerpt implements ExportFile.Visitor {
 
   private final Map<String, long[]> sortedPlaces = new HashMap<>();
   private final Map<String, StateIndex> statesBySweep = new HashMap<>();
+  private final RoaringBitmap unsettled = new RoaringBitmap();
   private final Multiset<String> jobsBySweep = HashMultiset.create();
   private final Multiset<String> cancelledBySweep = HashMultiset.create();
 
@@ -67,6 +68,7 @@ final class Excerpt implements ExportFile.Visitor {
   private long unfinished;
   private boolean lacksFailedAfter;
   private boolean lacksFailuresBeforeCancels;
+  private boolean marksSkipsOnlyBySweep;
 
   Excerpt(Selector asked, Spool spool, Predicate<FieldDescriptor> fields) {
     this.asked = asked;
@@ -95,6 +97,7 @@ final class Excerpt implements ExportFile.Visitor {
   @Override
   public void apiLevel(int level) {
     lacksFailuresBeforeCancels = level < 2;
+    marksSkipsOnlyBySweep = level < 5;
   }
 
   @Override
@@ -104,7 +107,8 @@ final class Excerpt implements ExportFile.Visitor {
   }
 
   @Override
-  public void job(Job job) throws IOException {
+  public void job(Job written) throws IOException {
+    Job job = withSkippedFailure(written);
     String sweep = Ids.sweepOf(job.getId());
     boolean wanted =
         asked.getId().isEmpty()
@@ -115,13 +119,27 @@ final class Excerpt implements ExportFile.Visitor {
       if (job.hasIndex() && !asked.getId().isEmpty()) {
         places.computeIfAbsent(sweep, _ -> ImmutableLongArray.builder()).add(place);
         statesOf(sweep).add(job);
+        if (job.getUnsettled()) {
+          unsettled.add(job.getIndex());
+        }
       }
       if (job.hasIndex()) {
         jobsBySweep.add(sweep);
         cancelledBySweep.add(sweep, job.getState() == JobState.JOB_STATE_CANCELLED ? 1 : 0);
       }
-      unfinished += JobCounts.hasEnded(job) ? 0 : 1;
+      unfinished += JobCounts.hasEnded(job) && !job.getUnsettled() ? 0 : 1;
     }
+  }
+
+  /** If only its sweep says that some skip hid a failure, each of its skips may be that one. */
+  private Job withSkippedFailure(Job job) {
+    Sweep sweep =
+        marksSkipsOnlyBySweep && job.getResult().getSkipped()
+            ? sweeps.get(Ids.sweepOf(job.getId()))
+            : null;
+    return sweep != null && sweep.getSkippedFailure()
+        ? job.toBuilder().setSkippedFailure(true).build()
+        : job;
   }
 
   @Override
@@ -223,7 +241,13 @@ final class Excerpt implements ExportFile.Visitor {
   }
 
   /** Gives each selected job's counts and index, in any order, and reads as few jobs as it can. */
-  void forEachState(Scope scope, ObjIntConsumer<Counts> visitor) {
+  void forEachState(Scope scope, ObjIntConsumer<Counts> each) {
+    ObjIntConsumer<Counts> visitor =
+        (counts, index) -> {
+          boolean waits = scope.getRerunsCount() > 0 && unsettled.contains(index);
+          boolean passes = counts.getSucceeded() + counts.getWaived() > 0;
+          each.accept(waits && passes ? JobCounts.undecided(1) : counts, index);
+        };
     Consumer<Job> byJob = job -> visitor.accept(JobCounts.of(job), job.getIndex());
     if (!BatchIds.isSweep(scope.getBatch())
         || Scopes.keys(scope).count() != Scopes.keys(Scopes.statesOnly(scope)).count()) {

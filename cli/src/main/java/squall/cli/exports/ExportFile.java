@@ -56,7 +56,7 @@ public final class ExportFile {
     /** The ID of the cluster that it came from. */
     default void cluster(String id) {}
 
-    /** Of the command that wrote it, which dropped any later fields. 0 up to release 0.4.0. */
+    /** It has no field of a later level than this. 0 up to release 0.4.0. */
     default void apiLevel(int level) {}
 
     default void sweep(Sweep sweep) {}

@@ -138,13 +138,7 @@ public final class ExportedJobs implements JobSource, Closeable {
       return withOutlook(line);
     }
     Sweep.Builder sweep = line.toBuilder().clearForecast().clearOutlook().clearNotes();
-    Counts counts = count(Selectors.of(request.getId()));
-    for (FieldDescriptor count : Counts.getDescriptor().getFields()) {
-      if (counts.getField(count) instanceof Long jobs) {
-        sweep.setField(Sweep.getDescriptor().findFieldByName(count.getName()), jobs.intValue());
-      }
-    }
-    return sweep.build();
+    return JobCounts.copyTo(sweep, count(Selectors.of(request.getId()))).build();
   }
 
   /** Exports of 0.3.0 have none. */
@@ -216,7 +210,7 @@ public final class ExportedJobs implements JobSource, Closeable {
   private void checkPass(Selector asked) {
     if (asked.getWithReruns()
         && mayLackRuns(line(asked.getId()))
-        && JobCounts.allSucceeded(count(asked))) {
+        && JobCounts.allSucceeded(count(Selectors.inAnyState(asked)))) {
       throw CliException.usage("%s Then export it again.", Fold.whyNoPass(asked.getId()));
     }
   }

@@ -133,28 +133,25 @@ final class Export {
 
   private Sweep sweep(String id) {
     var request = GetSweepRequest.newBuilder().setId(id).setDetail(true);
-    return client.call(JobsGrpc.getGetSweepMethod(), request.build());
+    return CancelledRuns.settled(() -> client.call(JobsGrpc.getGetSweepMethod(), request.build()));
   }
 
   private void header(JsonGenerator json, Selector selector) throws IOException {
+    var cluster =
+        client.call(AdminGrpc.getGetClusterMethod(), ClusterStatusRequest.getDefaultInstance());
     json.writeNumberField("format", ExportFile.FORMAT);
     json.writeStringField("squall", Release.VERSION);
-    json.writeNumberField("apiLevel", Release.API_LEVEL);
-    json.writeStringField("cluster", clusterId());
+    json.writeNumberField("apiLevel", Math.min(Release.API_LEVEL, cluster.getApiLevel()));
+    json.writeStringField("cluster", cluster.getClusterId());
     json.writeNumberField("atMs", System.currentTimeMillis());
     ProtoJson.writeFields(json, selector);
-  }
-
-  private String clusterId() {
-    var request = ClusterStatusRequest.getDefaultInstance();
-    return client.call(AdminGrpc.getGetClusterMethod(), request).getClusterId();
   }
 
   /** Of a queue or the cluster. Each sweep is there whole, or not at all if it came later. */
   private void writeSweepsAndJobs(Selector selector) {
     Map<String, Integer> unwritten = new HashMap<>();
     for (Sweep sweep : sweeps(selector.getQueue(), true)) {
-      writeSweep(sweep);
+      writeSweep(sweep.getUnsettled() == 0 ? sweep : sweep(sweep.getId()));
       unwritten.put(sweep.getId(), sweep.getTotal());
     }
     for (ListedJob job : list(selector)) {
@@ -218,7 +215,7 @@ final class Export {
     if (job.isOfASweep()) {
       jobsLacking.merge(Ids.sweepOf(job.id()), -1, Integer::sum);
     }
-    unfinished += job.hasEnded() ? 0 : 1;
+    unfinished += job.hasEnded() && !job.unsettled() ? 0 : 1;
   }
 
   private void writeFilesOnce(ListedJob job) {

@@ -34,6 +34,7 @@ final class JunitLayout implements Layout {
   private static final int FAILURE_CHARS = 8_000;
 
   private static final String SUITE_END = "</testsuite>\n";
+  private static final Counts ONE_ERROR = Counts.newBuilder().setTotal(1).build();
 
   private final String suite;
   private final Optional<Counts> counts;
@@ -84,11 +85,12 @@ final class JunitLayout implements Layout {
       for (Case one : report.getCasesList()) {
         all.add(xml -> reported(xml, job, name, one).setTotal(1).build());
       }
-      if (!CaseReports.explain(job) || !CaseReports.isWhole(report) || job.getFlaky()) {
+      boolean casesTellAll = CaseReports.explain(job) && CaseReports.isWhole(report);
+      if (!casesTellAll || job.getFlaky() || job.getSkippedFailure()) {
         all.add(
             xml -> {
               testCase(xml, job, name);
-              return JobCounts.of(job);
+              return job.getSkippedFailure() ? ONE_ERROR : JobCounts.of(job);
             });
       }
     }
@@ -123,7 +125,7 @@ final class JunitLayout implements Layout {
       mark(xml, "error", message, "");
       xml.append("</testcase>\n");
       if (counts.isEmpty()) {
-        xml.insert(0, suiteStart(Counts.newBuilder().setTotal(1).build())).append(SUITE_END);
+        xml.insert(0, suiteStart(ONE_ERROR)).append(SUITE_END);
       }
     }
     return xml.append(counts.isPresent() ? SUITE_END : "").append("</testsuites>\n").toString();
@@ -215,7 +217,9 @@ final class JunitLayout implements Layout {
   private static void verdict(StringBuilder xml, Job job) {
     switch (job.getState()) {
       case JOB_STATE_SUCCEEDED -> {
-        if (job.getResult().getSkipped()) {
+        if (job.getSkippedFailure()) {
+          mark(xml, "error", "skipped a test whose failure stands", job.getResult().getOutput());
+        } else if (job.getResult().getSkipped()) {
           String message = "skipped with exit code " + job.getResult().getExitCode();
           mark(xml, "skipped", message, job.getResult().getOutput());
         } else if (job.getFlaky()) {

@@ -77,8 +77,10 @@ final class ResultsCommand extends ReadingCommand {
   @Override
   protected int read(JobSource jobs, Selector selector) throws IOException, InterruptedException {
     checkOptions(selector);
-    if (selector.getWithReruns() && !readsAnExport()) {
-      var _ = jobs.count(selector); // Refuses servers that cannot fold.
+    if (selector.getWithReruns()
+        && jobs instanceof JobSource.Live(var client)
+        && jobs.count(Selectors.inAnyState(selector)).getRunning() > 0) {
+      CancelledRuns.awaitFamily(client, selector.getId());
     }
     StateFilter filter = new StateFilter(selector);
     Layout layout = patiently(() -> layout(jobs, selector, filter));
@@ -168,6 +170,7 @@ final class ResultsCommand extends ReadingCommand {
     boolean settled =
         !selector.getId().isEmpty()
             && JobStates.allEnded(all)
+            && !all.getSkippedFailure()
             && !hasReports(jobs, selector.getId());
     TestNames names =
         new TestNames(

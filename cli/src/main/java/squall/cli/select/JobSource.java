@@ -61,6 +61,10 @@ public interface JobSource {
 
     @Override
     public Counts count(Selector selector) {
+      if (selector.getWithReruns() && Selectors.isByState(selector)) {
+        // After a loss the servers refuse a count that would pass, which one by state never does.
+        var _ = Selectors.count(client, Selectors.inAnyState(selector));
+      }
       return Selectors.count(client, selector);
     }
 

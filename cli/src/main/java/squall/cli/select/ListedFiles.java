@@ -3,6 +3,7 @@ package squall.cli.select;
 import java.io.IOException;
 import java.util.function.Consumer;
 import squall.api.Job;
+import squall.api.JobRecords;
 import squall.client.ListedJob;
 import squall.client.SquallClient;
 import squall.client.SquallException;
@@ -29,7 +30,7 @@ public final class ListedFiles {
     Job job = listed.parse();
     try {
       Job.Builder whole = job.toBuilder();
-      whole.getResultBuilder().clearFiles().addAllFiles(client.files().outputs(job));
+      JobRecords.files(whole).clearFiles().addAllFiles(client.files().outputs(job));
       return ListedJob.of(whole.build());
     } catch (IOException | SquallException e) {
       givenUp = !(e instanceof DamagedObjectException);

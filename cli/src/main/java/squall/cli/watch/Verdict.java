@@ -24,6 +24,12 @@ public record Verdict(Selector selector, Counts counts, @Nullable Job job) {
   public static int awaitSubmitted(Terminal terminal, SquallClient client, String id)
       throws InterruptedException {
     Verdict verdict = await(terminal, client, Selectors.of(id));
+    if (Ids.isSweep(id)) {
+      // A repeat under a key finds a sweep that may have been rerun since.
+      Verdict folded =
+          await(terminal, client, Selectors.of(id).toBuilder().setWithReruns(true).build());
+      verdict = folded.counts.getReruns() == 0 ? verdict : folded;
+    }
     terminal.note(verdict.summary());
     verdict.advise(terminal);
     return verdict.exitCode();
@@ -53,12 +59,6 @@ public record Verdict(Selector selector, Counts counts, @Nullable Job job) {
   private static Verdict read(SquallClient client, Selector selector) {
     if (Selectors.isOneJob(selector)) {
       Job job = client.job(selector.getId());
-      if (job.hasIndex() && job.getResult().getSkipped()) {
-        // Only a count says whether it skipped a test that stands as failed.
-        Selector.Builder inSweep = Selectors.of(Ids.sweepOf(job.getId())).toBuilder();
-        inSweep.setIndexes(Integer.toString(job.getIndex()));
-        return new Verdict(selector, Selectors.count(client, inSweep.build()), job);
-      }
       return new Verdict(selector, JobStates.counts(job), job);
     }
     return new Verdict(selector, Selectors.count(client, selector), null);

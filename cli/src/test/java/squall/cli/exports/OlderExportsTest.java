@@ -58,6 +58,29 @@ class OlderExportsTest {
         .hasMessageContaining("older command");
   }
 
+  @Test
+  void aSkipThatOnlyItsSweepMarksPassesNoGate() throws IOException {
+    String export =
+        """
+        {"export":{"format":3,"apiLevel":4,"id":"s4qo"}}
+        {"sweep":{"id":"s4qo","total":1,"succeeded":1,"skipped":1,"skippedFailure":true}}
+        {"job":{"id":"s4qo:1","index":1,"state":"JOB_STATE_SUCCEEDED","result":{"skipped":true}}}
+        {"end":{"jobs":1}}
+        """;
+
+    assertThat(gate(export).getSkippedFailure()).isTrue();
+    assertThat(gate(export.replace(",\"skippedFailure\":true", "")).getSkippedFailure()).isFalse();
+  }
+
+  @Test
+  void aFilterOnStateHidesNoLoss() throws IOException {
+    assertThatThrownBy(() -> gate(",\"mayLackRuns\":true", "", 1000)).hasMessageContaining("--loss");
+    var failures = Selector.newBuilder().setId("s4qo").setWithReruns(true).putWhere("state", "failed");
+
+    assertThatThrownBy(() -> ExportedJobs.read(file, failures.build()).close())
+        .hasMessageContaining("--loss");
+  }
+
   private Counts gate(String inSweep, String inFailure, long failedMs) throws IOException {
     String export =
         """

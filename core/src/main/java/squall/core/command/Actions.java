@@ -93,7 +93,7 @@ final class Actions {
     return onWhole(batch, act);
   }
 
-  /** Results never change and waivers are never taken back, so their count tells. */
+  /** Results never change, and no waiver or late failure is taken back, so their counts tell. */
   private boolean isAsExported(Batch batch, ActOnBatch order) {
     ExportedPart exported = order.getExported();
     if (batch.holdsSingles()) {
@@ -103,7 +103,13 @@ final class Actions {
     Set<Long> sweeps = new HashSet<>(exported.getSweepsList());
     return members.stream().allMatch(it -> it.id == batch.id || sweeps.contains(it.id))
         && exported.getWaived()
-            == members.stream().mapToLong(it -> it.waived().getLongCardinality()).sum();
+            == members.stream().mapToLong(it -> it.waived().getLongCardinality()).sum()
+        && (!exported.hasFailuresBeforeCancel()
+            || exported.getFailuresBeforeCancel()
+                >= members.stream()
+                    .mapToLong(
+                        it -> state.families.cancelledAfterFailure(it, it.all()).getCardinality())
+                    .sum());
   }
 
   /** To delete such a rerun would change the verdict on a sweep that stays. */
@@ -115,7 +121,9 @@ final class Actions {
   private boolean awaitsVerdict(Batch sweep) {
     return (state.now.format() >= 4
             && !state.families.members(sweep).stream().allMatch(Batch::hasEnded))
-        || (state.now.format() >= 7 && state.prerequisites.awaitsWaiver(sweep));
+        || (state.now.format() >= 7 && state.prerequisites.awaitsWaiver(sweep))
+        || state.families.members(sweep).stream()
+            .anyMatch(member -> !state.families.unsettled(member).isEmpty());
   }
 
   /** A spread rerun that came since the sender looked may run in other partitions alone. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 import squall.core.model.FlatCheckpoints;
 import squall.core.proto.Ended;
 import squall.core.proto.Finish;
@@ -18,6 +19,7 @@ import squall.core.state.JobTransitions;
 import squall.core.state.State;
 import squall.core.state.batch.Batch;
 import squall.core.state.batch.Batches;
+import squall.core.state.dependencies.Prerequisites;
 import squall.core.state.files.CancelledFiles;
 import squall.core.state.results.Records;
 import squall.core.state.running.Checkpoints;
@@ -40,6 +42,7 @@ public final class Leases {
   private final Checkpoints checkpoints;
   private final Records records;
   private final CancelledFiles cancelledFiles;
+  private final Prerequisites prerequisites;
   private final Endings endings;
   private final OldEndings oldEndings;
   private final Owing owing;
@@ -54,6 +57,7 @@ public final class Leases {
     checkpoints = state.checkpoints;
     records = state.records;
     cancelledFiles = state.cancelledFiles;
+    prerequisites = state.prerequisites;
     reviews = new Reviews(state);
     endings = new Endings(state, reviews);
     oldEndings = new OldEndings(state, reviews, endings);
@@ -164,6 +168,7 @@ public final class Leases {
       keepLastWords(batch, index, epoch, finish.getHolder(), words);
       if (wasCancelledUnder(batch, index, epoch, finish.getHolder())) {
         cancelledFiles.keep(batch, requireNonNull(records.find(batch, index)), words.getStored());
+        prerequisites.settle(batch, RoaringBitmap.bitmapOf(index));
       }
     }
     lateWords.take(finish);

@@ -52,7 +52,7 @@ final class CountScan extends Scan {
     if (whole) {
       Batch only = family.original();
       JobCounts.add(counts, only.counts(state.isHeld(only.queue())));
-      noteSkips(only, only.skipped());
+      noteSkips(only, only.all());
     }
     return whole;
   }
@@ -61,8 +61,12 @@ final class CountScan extends Scan {
   void visit(Family family, RoaringBitmap window) {
     for (Family.Share share : family.pick(window, selection)) {
       if (!share.jobs().isEmpty()) {
-        JobCounts.add(counts, selection.count(share));
-        noteSkips(share.batch(), share.jobs());
+        RoaringBitmap undecided = family.undecided(state, share);
+        RoaringBitmap rest = RoaringBitmap.andNot(share.jobs(), undecided);
+        JobCounts.add(counts, JobCounts.undecided(undecided.getCardinality()));
+        JobCounts.add(
+            counts, selection.count(new Family.Share(share.batch(), rest, share.flaky())));
+        noteSkips(share.batch(), rest);
       }
     }
   }

@@ -13,6 +13,7 @@ import squall.core.model.Codecs;
 import squall.core.proto.Succession;
 import squall.core.state.PartitionView;
 import squall.core.state.batch.Batch;
+import squall.core.state.batch.DoubtfulPasses;
 import squall.core.state.sweep.Families;
 
 /**
@@ -153,6 +154,12 @@ public record Family(List<Batch> members) {
     return indexes(failing(indexes, selection));
   }
 
+  /** Those of some standing jobs that pass a gate, unless an unsettled run has failed. */
+  RoaringBitmap undecided(PartitionView state, Share share) {
+    RoaringBitmap open = RoaringBitmap.and(state.unsettled(members), share.jobs);
+    return RoaringBitmap.andNot(share.batch.endedAmong(open), notPassed(share.batch, open));
+  }
+
   private static RoaringBitmap notPassed(Batch member, RoaringBitmap among) {
     RoaringBitmap found = RoaringBitmap.and(among, member.failed());
     found.andNot(member.waived());
@@ -163,8 +170,8 @@ public record Family(List<Batch> members) {
   /** Whether some of a rerun's jobs skipped a test that fails a gate on all its relatives. */
   static boolean skippedFailure(
       PartitionView state, Batch batch, RoaringBitmap among, Selection selection) {
-    return !batch.skipped().isEmpty()
-        && batch.header().getSweep().getRerunOf() != 0
+    return DoubtfulPasses.areIn(batch)
+        && RoaringBitmap.intersects(among, batch.skipped())
         && !new Family(state.relatives(batch)).skippedFailures(batch, among, selection).isEmpty();
   }
 

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 import squall.api.Attempt;
 import squall.api.Columns;
 import squall.api.CompleteRequest;
@@ -37,6 +38,7 @@ import squall.core.model.Lengths;
 import squall.core.model.Parameters;
 import squall.core.model.Templates;
 import squall.core.proto.Ended;
+import squall.core.proto.Filter;
 import squall.core.proto.FollowQuery;
 import squall.core.proto.JobsQuery;
 import squall.core.proto.Verdict;
@@ -45,6 +47,7 @@ import squall.core.replay.OldFailedRuns;
 import squall.core.state.PartitionView;
 import squall.core.state.batch.Batch;
 import squall.core.state.batch.BatchSettings;
+import squall.core.state.batch.DoubtfulPasses;
 import squall.core.state.queue.Bucket;
 import squall.core.state.running.Started;
 
@@ -375,6 +378,9 @@ public final class JobViews {
     String cancelReason = batch.cancelReason(index);
     if (cancelReason != null) {
       job.setState(JobState.JOB_STATE_CANCELLED).setCancelReason(cancelReason);
+      if (record != null && state.unsettled(batch).contains(index)) {
+        job.setUnsettled(true);
+      }
       if (record != null) {
         OldCancels.failure(batch, record)
             .map(it -> it.toBuilder().addAllFailedAfter(failedAfter(batch, index)))
@@ -390,6 +396,9 @@ public final class JobViews {
                   .addAllFailedAfter(failedAfter(batch, index)));
       if (batch.mayHaveLateFailure(index)) {
         job.setLateFailure(state.lastWords(batch.id, index));
+      }
+      if (skippedFailure(batch, index)) {
+        job.setSkippedFailure(true);
       }
       Waiver waiver = state.waiver(batch, index);
       if (waiver != null) {
@@ -417,6 +426,14 @@ public final class JobViews {
     if (record.hasCheckpoint()) {
       job.setCheckpoint(record.getCheckpoint());
     }
+  }
+
+  private boolean skippedFailure(Batch batch, int index) {
+    if (!DoubtfulPasses.areIn(batch)) {
+      return false;
+    }
+    Selection all = new RowFilters(state).selection(Filter.getDefaultInstance());
+    return Family.skippedFailure(state, batch, RoaringBitmap.bitmapOf(index), all);
   }
 
   private static Set<String> failedAfter(Batch batch, int index) {

@@ -18,6 +18,7 @@ import squall.core.proto.PartsQuery;
 import squall.core.proto.UsageHistograms;
 import squall.core.state.PartitionView;
 import squall.core.state.batch.Batch;
+import squall.core.state.batch.DoubtfulPasses;
 import squall.core.state.queue.Bucket;
 import squall.core.state.running.Started;
 import squall.core.state.usage.RecentUse;
@@ -74,16 +75,17 @@ final class PartsRead extends Read {
     if (batch == null) {
       return;
     }
-    boolean afterFailure = !state.cancelledAfterFailure(batch, batch.all()).isEmpty();
+    int afterFailure = state.cancelledAfterFailure(batch, batch.all()).getCardinality();
     part.setAwaiting(batch.awaitingCount())
         .setCancelledAfterFailure(afterFailure)
-        .setCancelsCount(!batch.cancelledFor(Fold.LOST).isEmpty() || afterFailure);
+        .setCancelsCount(!batch.cancelledFor(Fold.LOST).isEmpty() || afterFailure > 0)
+        .setUnsettled(state.unsettled(batch).getCardinality());
     part.setMayLackRuns(state.mayLackRuns(batch)).setAwaitsWaiver(state.awaitsWaiver(batch));
     part.setBlocked(batch.blocked()).setCounts(batch.counts(state.isHeld(batch.queue())));
-    if (query.getHeader() && batch.hasEnded() && !batch.skipped().isEmpty()) {
+    if (query.getHeader() && batch.hasEnded() && DoubtfulPasses.areIn(batch)) {
       Selection all = rowFilters.selection(Filter.getDefaultInstance());
       part.getCountsBuilder()
-          .setSkippedFailure(Family.skippedFailure(state, batch, batch.skipped(), all));
+          .setSkippedFailure(Family.skippedFailure(state, batch, batch.all(), all));
     }
     List<Bucket.Kind> startable =
         batch.buckets().stream().map(Bucket::kind).filter(batch::isStartable).toList();

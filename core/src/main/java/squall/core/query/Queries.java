@@ -102,11 +102,7 @@ public final class Queries {
         && scope.getBatch() == 0
         && query.getFrom().getBatch() == 0
         && scope.getFilter().equals(Filter.getDefaultInstance())) {
-      return inOneStep(
-          reply ->
-              reply
-                  .setCounts(state.tally(scope.getQueue()))
-                  .setDeleteMark(state.deleteMark(scope.getQueue())));
+      return new TallyRead(state, rowFilters, scope.getQueue());
     }
     return new CountScan(state, rowFilters, query);
   }

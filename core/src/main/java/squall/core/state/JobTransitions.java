@@ -556,6 +556,9 @@ public final class JobTransitions {
       boolean flaky =
           hasFailedBefore(job) || Iterables.any(attempts.of(job), Attempt::getFailedUnheard);
       batch.addSucceeded(job.index, flaky, Exits.testedNothing(verdict));
+      if (Exits.testedNothing(verdict)) {
+        batches.noteSkip(batch);
+      }
     } else {
       batch.addFailed(job.index);
     }
@@ -582,6 +585,9 @@ public final class JobTransitions {
     RoaringBitmap cancelled = RoaringBitmap.or(taken.iterator());
     for (Started job : batch.startedAmong(chosen)) {
       cancelled.add(job.index);
+      if (job.isRunning() && failures.keepsList(job)) {
+        prerequisites.awaitLastWords(batch, job.index, job.deadlineMs());
+      }
       retire(job, job.isRunning() ? CANCELLED : null, false);
     }
     int count = cancelled.getCardinality();

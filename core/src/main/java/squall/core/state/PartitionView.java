@@ -47,6 +47,7 @@ import squall.core.proto.WebhookEvent;
 import squall.core.proto.WithheldSave;
 import squall.core.state.batch.Batch;
 import squall.core.state.batch.Batches;
+import squall.core.state.batch.DoubtfulPasses;
 import squall.core.state.batch.LengthIndex;
 import squall.core.state.batch.SingleJob;
 import squall.core.state.files.CancelledFiles;
@@ -98,6 +99,18 @@ public final class PartitionView {
   /** Those of some jobs that had failed when they were cancelled, as their other runs see it. */
   public RoaringBitmap cancelledAfterFailure(Batch batch, RoaringBitmap among) {
     return state.families.cancelledAfterFailure(batch, among);
+  }
+
+  /**
+   * Its cancelled jobs that may yet turn out to have failed. Callers must not change the result.
+   */
+  public RoaringBitmap unsettled(Batch batch) {
+    return state.families.unsettled(batch);
+  }
+
+  /** The indexes at which a pass of one member waits for another's last words. */
+  public RoaringBitmap unsettled(List<Batch> members) {
+    return state.families.unsettled(members);
   }
 
   /** The members of a sweep's family that run the same tests as a sweep with this header. */
@@ -361,6 +374,10 @@ public final class PartitionView {
 
   public Counts tally(String queue) {
     return state.tallies.count(queue, state.batches, state.queues);
+  }
+
+  public Batches.Slice withDoubtfulPasses(String queue, long from, int most) {
+    return DoubtfulPasses.slice(state.store, queue, from, most);
   }
 
   public LongStream pendingCancels(String queue) {

@@ -14,6 +14,7 @@ import squall.core.state.batch.Batch;
 import squall.core.state.batch.Batches;
 import squall.core.state.batch.CommandCache;
 import squall.core.state.batch.DeleteMarks;
+import squall.core.state.batch.DoubtfulPasses;
 import squall.core.state.batch.KeysOfDeletedJobs;
 import squall.core.state.batch.LengthIndex;
 import squall.core.state.batch.OpenBatches;
@@ -25,6 +26,7 @@ import squall.core.state.batch.Tallies;
 import squall.core.state.dependencies.Dependants;
 import squall.core.state.dependencies.Prerequisites;
 import squall.core.state.dependencies.Questions;
+import squall.core.state.failures.LastWords;
 import squall.core.state.failures.ProvisionalResults;
 import squall.core.state.failures.ReviewTable;
 import squall.core.state.failures.WithheldSaves;
@@ -75,6 +77,7 @@ public final class State {
   public final OpenBatches openBatches;
   public final CommandCache commands = new CommandCache();
   public final SingleJobs singles;
+  public final LastWords lastWords;
   public final Families families;
   public final Queues queues;
   public final Timers timers;
@@ -144,7 +147,8 @@ public final class State {
     openBatches = new OpenBatches(store, batches);
     singles = new SingleJobs(store, commands);
     records = new Records(store);
-    families = new Families(now, batches, records);
+    lastWords = new LastWords(image.getAwaitedWordsList());
+    families = new Families(now, batches, records, lastWords);
     queues = new Queues(store, now, image);
     timers = new Timers(batches.started(), now);
     meter = new SlotMeter(store, now, queues, batches, image);
@@ -159,7 +163,7 @@ public final class State {
     outbox = new NoticeOutbox(store, now, queues, batches, image.getOutbox());
     sweepActs = new SweepActs(store, now, outbox);
     losses = new SweepLosses(store, now);
-    prerequisites = new Prerequisites(store, now, batches, families, outbox, losses);
+    prerequisites = new Prerequisites(store, now, batches, families, outbox, losses, lastWords);
     lengths = new LengthIndex(store);
     RowGroupIndex rowGroups = new RowGroupIndex(store);
     objects = new ObjectRecords(store, now);
@@ -217,6 +221,9 @@ public final class State {
     if (image.getFormat() > 0 && image.getFormat() < 4) {
       SweepLists.complete(store, batches);
       families.complete(store);
+    }
+    if (image.getFormat() > 0 && image.getFormat() < 13) {
+      DoubtfulPasses.complete(store, batches);
     }
   }
 
@@ -314,6 +321,7 @@ public final class State {
             .setFormat(FORMAT)
             .addAllDecrees(queueActions.pending())
             .addAllDue(dependants.due())
+            .addAllAwaitedWords(lastWords.encode())
             .setUnlisted(queues.totals().getEnded() - completions.end())
             .setPruning(pruner.encode())
             .setRepairs(repairs.encode())

@@ -30,6 +30,7 @@ public final class TableKeys {
   public static final byte[] DELETED_KEYS = {'d'};
   public static final byte[] CLOSED_BATCHES = {'s'};
   public static final byte[] WEBHOOK_EVENTS = {'@'};
+  public static final byte[] DOUBTFUL_PASSES = {'?'};
 
   /** The start of the keys of {@link ObjectRecords}. */
   public static final byte[] OBJECTS = {'f'};
@@ -54,6 +55,11 @@ public final class TableKeys {
   /** Every batch has this key, whose value also holds a small header. */
   public static byte[] progress(long batch) {
     return numbered('P', batch);
+  }
+
+  /** The value is the batch's queue. */
+  public static byte[] doubtfulPasses(long batch) {
+    return numbered('?', batch);
   }
 
   /** A spread sweep's indexes in all partitions, if its header does not have them as text. */

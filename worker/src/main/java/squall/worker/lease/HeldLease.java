@@ -36,6 +36,7 @@ public final class HeldLease {
   public final Map<String, Integer> use;
   final int saveTimeMs;
   final boolean hasFinally;
+  final boolean hasReports;
   public final List<Integer> skipOn;
   public final List<Integer> retryOn;
   public final boolean hasRetryLeft;
@@ -95,6 +96,7 @@ public final class HeldLease {
     isFirstTry = Retries.isFirstTry(lease);
     saveTimeMs = Limits.saveTimeMs(lease.getSpec());
     hasFinally = !lease.getSpec().getFinallyScript().isEmpty();
+    hasReports = lease.getSpec().getReportsCount() > 0;
     skipOn = List.copyOf(lease.getSpec().getSkipOnList());
     atMostOnce = lease.getSpec().getAtMostOnce();
     signalled = !atMostOnce && !lease.getSpec().getCheckpointSignal().isEmpty();

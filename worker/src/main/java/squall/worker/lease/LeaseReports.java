@@ -85,18 +85,19 @@ public final class LeaseReports {
     return report(release);
   }
 
-  /** For a cancelled job that has gone: the end of its output and its files, if it has any. */
+  /**
+   * For a cancelled job that has gone: the end of its output and its files. With reports it is sent
+   * even if there are none, since a verdict may wait to hear that no case has failed.
+   */
   static Optional<Report> afterCancel(HeldLease lease) {
-    if (!(lease.copy() instanceof Copy.Gone(long _, AttemptResult ending))) {
-      return Optional.empty();
-    }
+    AttemptResult ending = lease.copy() instanceof Copy.Gone gone ? gone.ending() : UNUSED;
     ReleaseRequest.Builder release =
         release(lease).setCancelled(true).setDetail(Texts.detail(ending.output()));
     Stored stored = ending.stored();
     if (stored.hasFiles() || stored.hasLog() || stored.getLacksFiles()) {
       release.setStored(stored);
     }
-    return release.hasStored() || !ending.output().isEmpty()
+    return lease.hasReports || release.hasStored() || !ending.output().isEmpty()
         ? Optional.of(report(release))
         : Optional.empty();
   }

@@ -203,6 +203,13 @@ public final class Batches {
     SweepLists.ended(store, batch);
   }
 
+  /** A job of the batch has skipped itself. */
+  public void noteSkip(Batch batch) {
+    if (batch.skipped().getCardinality() == 1) {
+      DoubtfulPasses.add(store, batch);
+    }
+  }
+
   /** Counts the next job into a batch of single jobs. */
   public void grow(Batch batch) {
     if (batch.hasEnded()) {
@@ -246,6 +253,7 @@ public final class Batches {
     }
     store.delete(TableKeys.progress(batch.id));
     store.delete(inQueue(batch));
+    DoubtfulPasses.remove(store, batch);
     if (BatchIds.isSpread(batch.id)) {
       dropIndexes(batch.id);
     }

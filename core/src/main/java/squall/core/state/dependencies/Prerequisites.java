@@ -17,6 +17,7 @@ import squall.core.state.NoticeOutbox;
 import squall.core.state.TableKeys;
 import squall.core.state.batch.Batch;
 import squall.core.state.batch.Batches;
+import squall.core.state.failures.LastWords;
 import squall.core.state.sweep.Families;
 import squall.core.state.sweep.SweepLosses;
 
@@ -55,6 +56,7 @@ public final class Prerequisites {
   private final Families families;
   private final NoticeOutbox outbox;
   private final SweepLosses losses;
+  private final LastWords lastWords;
 
   /** By batch: the jobs that this entry has ended, and that somebody may wait for. */
   private final Map<Long, RoaringBitmap> ended = new TreeMap<>();
@@ -65,7 +67,9 @@ public final class Prerequisites {
       Batches batches,
       Families families,
       NoticeOutbox outbox,
-      SweepLosses losses) {
+      SweepLosses losses,
+      LastWords lastWords) {
+    this.lastWords = lastWords;
     this.store = store;
     this.now = now;
     this.batches = batches;
@@ -163,6 +167,26 @@ public final class Prerequisites {
     families.failed(batch, index);
   }
 
+  /** A running job with reports is being cancelled, and its lease would have lasted until then. */
+  public void awaitLastWords(Batch batch, int index, long untilMs) {
+    if (now.format >= 12 && BatchIds.isSweep(batch.id)) {
+      lastWords.await(batch.id, RoaringBitmap.bitmapOf(index), untilMs);
+    }
+  }
+
+  /** No more is to be heard of these cancelled jobs. */
+  public void settle(long sweep, RoaringBitmap jobs) {
+    RoaringBitmap settled = lastWords.settle(sweep, jobs);
+    if (!settled.isEmpty()) {
+      ended(Objects.requireNonNull(batches.find(sweep)), settled);
+    }
+  }
+
+  /** The same for those whose leases would have run out by now. */
+  public void settleDue() {
+    lastWords.takeDue(now.clockMs, this::settle);
+  }
+
   private boolean mayBeAwaited(Batch batch) {
     return !batch.awaited.isEmpty() || (batch.isRerun() && now.format >= 3);
   }
@@ -175,6 +199,7 @@ public final class Prerequisites {
     if (now.format < 3) {
       return;
     }
+    settle(batch.id, batch.all());
     batches.changed(batch);
     announce(gate);
     List<Batch> family = families.members(batch);
@@ -272,11 +297,17 @@ public final class Prerequisites {
     return over;
   }
 
-  /** While a sweep may lack runs, only what does not pass is certain. */
+  /** While a sweep may lack runs, or a run is unsettled, only what does not pass is certain. */
   private RoaringBitmap decided(List<Batch> family, RoaringBitmap events, Gate gate) {
     RoaringBitmap over = happened(family, events);
     if (!over.isEmpty() && losses.mayLackRuns(family.getFirst())) {
       over.and(unsuccessful(family, over, gate));
+    }
+    RoaringBitmap unsettled = families.unsettled(family);
+    if (!over.isEmpty() && !unsettled.isEmpty()) {
+      unsettled.add(ALL);
+      unsettled.and(over);
+      over.andNot(RoaringBitmap.andNot(unsettled, unsuccessful(family, unsettled, gate)));
     }
     return over;
   }

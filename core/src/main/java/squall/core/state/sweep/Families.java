@@ -19,6 +19,7 @@ import squall.core.state.ApplyContext;
 import squall.core.state.TableKeys;
 import squall.core.state.batch.Batch;
 import squall.core.state.batch.Batches;
+import squall.core.state.failures.LastWords;
 import squall.core.state.results.Records;
 
 /** Which sweeps are reruns of which. Every partition that holds a part of them knows it. */
@@ -26,6 +27,7 @@ public final class Families {
   private final ApplyContext now;
   private final Batches batches;
   private final Records records;
+  private final LastWords lastWords;
 
   /** By sweep: the jobs that this entry has ended on a failure, if it has reruns or is one. */
   private final Map<Long, RoaringBitmap> failed = new TreeMap<>();
@@ -45,7 +47,8 @@ public final class Families {
     }
   }
 
-  public Families(ApplyContext now, Batches batches, Records records) {
+  public Families(ApplyContext now, Batches batches, Records records, LastWords lastWords) {
+    this.lastWords = lastWords;
     this.now = now;
     this.batches = batches;
     this.records = records;
@@ -122,6 +125,20 @@ public final class Families {
     return batch.oldCancels == null || !hasRelatives(batch) || now.isApplyingFormatBelow(10)
         ? RoaringBitmap.and(among, batch.cancelledAfterFailure())
         : batch.oldCancels.afterFailure(batch, among, records);
+  }
+
+  /**
+   * Its cancelled jobs that may yet turn out to have failed. Callers must not change the result.
+   */
+  public RoaringBitmap unsettled(Batch batch) {
+    return hasRelatives(batch) ? lastWords.awaitedOf(batch.id) : new RoaringBitmap();
+  }
+
+  /** A new set of the indexes at which a pass of one member waits for another's last words. */
+  public RoaringBitmap unsettled(List<Batch> members) {
+    return members.size() == 1 || !lastWords.areAwaited()
+        ? new RoaringBitmap()
+        : RoaringBitmap.or(members.stream().map(this::unsettled).iterator());
   }
 
   private static boolean hasRelatives(Batch batch) {

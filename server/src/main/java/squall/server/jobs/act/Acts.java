@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import squall.api.ActReply;
 import squall.api.ActRequest;
+import squall.api.Exported;
 import squall.api.Job;
 import squall.api.JobCounts;
 import squall.api.JobSpec;
@@ -155,6 +156,7 @@ public record Acts(FrontParts parts, Finder finder, OutboxRelay relay) {
     }
     return Standings.COUNTS
         .read(finder, target.batch())
+        .thenCompose(sweep -> checkSettled(sweep, target))
         .thenCompose(
             sweep ->
                 sweep
@@ -168,6 +170,24 @@ public record Acts(FrontParts parts, Finder finder, OutboxRelay relay) {
                               .setAllCancelled(sweep.leftNoResult())
                               .setSettledThrough(settled.getAsLong());
                         }));
+  }
+
+  /** This passes within a lease's time, so clients are told to try again. */
+  private CompletableFuture<Standing> checkSettled(Standing sweep, Target target) {
+    return sweep
+        .awaitsLastWords(finder)
+        .thenApply(
+            awaits -> {
+              if (awaits) {
+                throw Refusal.overloaded(
+                    ("A run of %s was just cancelled, and its worker may yet tell of a failed"
+                            + " case.")
+                        .formatted(target.id()),
+                    /* meanWaitMs= */ 1_000,
+                    parts.loop().random());
+              }
+              return sweep;
+            });
   }
 
   /**
@@ -199,7 +219,8 @@ public record Acts(FrontParts parts, Finder finder, OutboxRelay relay) {
     if (export == null) {
       return completedFuture(act);
     }
-    ExportedPart.Builder part = ExportedPart.newBuilder().setWaived(export.waived());
+    Exported held = export.held();
+    ExportedPart.Builder part = ExportedPart.newBuilder().setWaived(held.getWaived());
     if (!action.target().isSweep()) {
       return completedFuture(act.setExported(part));
     }
@@ -208,15 +229,25 @@ public record Acts(FrontParts parts, Finder finder, OutboxRelay relay) {
         .thenApply(
             found -> {
               List<Standing> sweeps = found.stream().filter(Standing::exists).toList();
-              if (sweeps.stream().anyMatch(Standing::mayLackRuns) != export.mayLackRuns()) {
+              if (sweeps.stream().anyMatch(Standing::mayLackRuns) != held.getMayLackRuns()) {
                 throw outdated(action.target());
               }
               long elsewhere =
                   sweeps.stream()
                       .mapToLong(it -> it.counts().getWaived() - it.home().getCounts().getWaived())
                       .sum();
+              if (held.hasFailuresBeforeCancel()) {
+                part.setFailuresBeforeCancel(
+                    held.getFailuresBeforeCancel()
+                        - sweeps.stream()
+                            .mapToLong(
+                                it ->
+                                    it.cancelledAfterFailure()
+                                        - it.home().getCancelledAfterFailure())
+                            .sum());
+              }
               return act.setExported(
-                  part.addAllSweeps(export.sweeps()).setWaived(export.waived() - elsewhere));
+                  part.addAllSweeps(export.sweeps()).setWaived(held.getWaived() - elsewhere));
             });
   }
 
@@ -299,8 +330,8 @@ public record Acts(FrontParts parts, Finder finder, OutboxRelay relay) {
 
   private static Refusal outdated(Target target) {
     return CONFLICT.because(
-        ("%s was kept, since its export lacks a rerun, a waiver or a loss of it, and so may give"
-                + " another verdict. Export it again: squall export %1$s --out FILE")
+        ("%s was kept, since its export lacks a rerun, a waiver, a late failure or a loss of it,"
+             + " and so may give another verdict. Export it again: squall export %1$s --out FILE")
             .formatted(target.id()));
   }
 

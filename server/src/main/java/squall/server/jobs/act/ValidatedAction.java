@@ -52,7 +52,7 @@ record ValidatedAction(
    *
    * @param sweeps the target and its reruns
    */
-  record Export(List<Long> sweeps, long waived, boolean mayLackRuns) {}
+  record Export(List<Long> sweeps, Exported held) {}
 
   static ValidatedAction of(ActRequest request, Token token, int partitions) {
     Verb verb = request.getVerb();
@@ -191,7 +191,7 @@ record ValidatedAction(
       }
       sweeps.add(rerun.batch());
     }
-    return new Export(List.copyOf(sweeps), exported.getWaived(), exported.getMayLackRuns());
+    return new Export(List.copyOf(sweeps), exported);
   }
 
   ValidatedAction withKey(ByteString key) {

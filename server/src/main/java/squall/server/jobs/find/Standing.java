@@ -46,6 +46,15 @@ public record Standing(long batch, List<Part> parts) {
     return counts.getQueued() + counts.getRunning();
   }
 
+  /** Its cancelled jobs that may yet turn out to have failed. */
+  public int unsettled() {
+    return parts.stream().mapToInt(Part::getUnsettled).sum();
+  }
+
+  public long cancelledAfterFailure() {
+    return parts.stream().mapToLong(Part::getCancelledAfterFailure).sum();
+  }
+
   public boolean mayLackRuns() {
     return parts.stream().anyMatch(Part::getMayLackRuns);
   }
@@ -63,11 +72,11 @@ public record Standing(long batch, List<Part> parts) {
   }
 
   /**
-   * The newest of it and its reruns, if all have ended and nobody awaits a waiver. Until then its
+   * The newest of it and its reruns, if all are settled and nobody awaits a waiver. Until then its
    * verdict is open.
    */
   public CompletableFuture<OptionalLong> settledThrough(Finder finder) {
-    if (!exists() || unfinished() > 0 || awaitsWaiver()) {
+    if (!exists() || unfinished() > 0 || unsettled() > 0 || awaitsWaiver()) {
       return completedFuture(OptionalLong.empty());
     }
     if (home().getRerunsCount() == 0) {
@@ -90,6 +99,18 @@ public record Standing(long batch, List<Part> parts) {
                 newest.contains(OptionalLong.empty())
                     ? OptionalLong.empty()
                     : newest.stream().mapToLong(OptionalLong::getAsLong).max());
+  }
+
+  /** Whether it or one of its reruns has an unsettled job. */
+  public CompletableFuture<Boolean> awaitsLastWords(Finder finder) {
+    if (unsettled() > 0 || home().getRerunsCount() == 0) {
+      return completedFuture(unsettled() > 0);
+    }
+    return Standings.COUNTS
+        .read(finder, home().getRerunsList())
+        .thenCompose(
+            reruns -> Calls.all(reruns.stream().map(it -> it.awaitsLastWords(finder)).toList()))
+        .thenApply(answers -> answers.contains(true));
   }
 
   /** One of the parts' histograms, added up. */

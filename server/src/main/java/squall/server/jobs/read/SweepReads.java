@@ -17,6 +17,7 @@ import squall.api.Counts;
 import squall.api.Forecast;
 import squall.api.GetSweepRequest;
 import squall.api.JobChanges;
+import squall.api.JobCounts;
 import squall.api.JobSpec;
 import squall.api.Spread;
 import squall.api.Sweep;
@@ -104,7 +105,7 @@ public final class SweepReads {
     if (standing.mayLackRuns()) {
       sweep.addNotes(Fold.whyNoPass(sweep.getId()));
     }
-    if (standing.parts().stream().anyMatch(Part::getCancelledAfterFailure)) {
+    if (standing.cancelledAfterFailure() > 0) {
       sweep.addNotes(Fold.CANCELLED_AFTER_FAILURE);
     }
     return obstacles
@@ -209,20 +210,9 @@ public final class SweepReads {
           .reduce(CaseReports::sum)
           .ifPresent(sweep::setCases);
     }
-    return sweep
+    return JobCounts.copyTo(sweep, counts)
         .setId(BatchIds.sweepText(standing.batch()))
-        .setTotal(toIntExact(counts.getTotal()))
-        .setQueued(toIntExact(counts.getQueued()))
-        .setRunning(toIntExact(counts.getRunning()))
-        .setSucceeded(toIntExact(counts.getSucceeded()))
-        .setFailed(toIntExact(counts.getFailed()))
-        .setCancelled(toIntExact(counts.getCancelled()))
-        .setHeld(toIntExact(counts.getHeld()))
-        .setFlaky(toIntExact(counts.getFlaky()))
-        .setSkipped(toIntExact(counts.getSkipped()))
-        .setWaived(toIntExact(counts.getWaived()))
-        .setProvisional(toIntExact(counts.getProvisional()))
-        .setSkippedFailure(counts.getSkippedFailure())
+        .setUnsettled(standing.unsettled())
         .setMayLackRuns(standing.mayLackRuns())
         .setCancelReason(
             Collections.max(
