@@ -22,12 +22,12 @@ public final class StragglerRule {
 
   private static final double FACTOR = 2.5;
 
-  /** The longest would let one hung job that timed out hide the next. */
+  /** The longest would let one slow job hide all that hang. */
   private static final double FELLOWS_PERCENTILE = 99;
 
   private final OptionalLong fellowsMs;
 
-  /** Takes the run times of the sweep's jobs that have ended, in all partitions. */
+  /** Takes the run times of the sweep's jobs that ran to their own end, in all partitions. */
   public StragglerRule(Histogram endedMs) {
     this(
         endedMs.getTotalCount() == 0

@@ -12,10 +12,14 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import squall.api.ActRequest;
+import squall.api.CompleteRequest;
 import squall.api.Lease;
 import squall.api.ListStragglersReply;
 import squall.api.ListStragglersRequest;
 import squall.api.ListSweepsRequest;
+import squall.api.Outcome;
 import squall.api.Pace;
 import squall.api.RenewRequest;
 import squall.api.RowSet;
@@ -83,6 +87,30 @@ final class OutlookTest {
 
     desk.end(hung, _ -> "");
     assertThat(desk.sweep(sweep).getOutlook().getStragglers()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHungJobThatWasStoppedHidesNoOther(boolean byAUser) {
+    var request = array("1-12");
+    request.getOptionsBuilder().setDeadlineMs(nowMs() + 3_600_000);
+    String sweep = desk.submit(request);
+    List<Lease> leases = desk.lease(12);
+    keep(leases, 2_000);
+    desk.end(leases.subList(3, 12), _ -> "");
+    keep(leases.subList(0, 3), 24_000);
+    Lease stopped = leases.getFirst();
+    var end = CompleteRequest.newBuilder().setId(stopped.getJobId()).setEpoch(stopped.getEpoch());
+
+    if (byAUser) {
+      var fail = ActRequest.newBuilder().setVerb(Verb.VERB_FAIL).setReason("hung");
+      desk.act(fail.setSelector(Desk.id(stopped.getJobId())));
+    }
+    end.setOutcome(byAUser ? Outcome.OUTCOME_ABORTED : Outcome.OUTCOME_TIMEOUT).setExitCode(-1);
+    desk.cluster.call(desk.cluster.front(0).leases()::complete, end.build());
+
+    assertThat(stragglers(sweep, 0).getJobsList()).hasSize(2);
+    assertThat(pace(sweep)).isEqualTo(Pace.PACE_STRAGGLING);
   }
 
   @Test

@@ -6,6 +6,7 @@ import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 import squall.api.CaseCounts;
 import squall.api.CaseReports;
+import squall.api.Outcome;
 import squall.core.model.Codecs;
 import squall.core.proto.Spending;
 import squall.core.proto.StoredUse;
@@ -25,6 +26,9 @@ public final class Usage {
 
   /** Null until a job has taken more than one attempt. Until then it equals {@code runMs}. */
   private @Nullable Histogram attemptMs;
+
+  /** Null until a job has been stopped, whose time says nothing of how long a sound one takes. */
+  private @Nullable Histogram stoppedMs;
 
   private long longestAttemptMs;
 
@@ -49,6 +53,7 @@ public final class Usage {
     cpuMs = Codecs.histogram(stored.getCpuMs());
     peakMemoryMib = Codecs.histogram(stored.getPeakMemoryMib());
     attemptMs = stored.getAttemptMs().isEmpty() ? null : Codecs.histogram(stored.getAttemptMs());
+    stoppedMs = stored.getStoppedMs().isEmpty() ? null : Codecs.histogram(stored.getStoppedMs());
     longestAttemptMs = stored.getLongestAttemptMs();
     longestIndex = stored.hasLongestIndex() ? stored.getLongestIndex() : -1;
     lastResultMs = stored.getLastResultMs();
@@ -81,6 +86,12 @@ public final class Usage {
       record(attemptMs, tookMs);
     }
     record(runMs, heldMs);
+    Outcome outcome = verdict.getOutcome();
+    if (now.format >= 12
+        && (outcome == Outcome.OUTCOME_ABORTED || outcome == Outcome.OUTCOME_TIMEOUT)) {
+      stoppedMs = stoppedMs == null ? Codecs.histogram(ByteString.EMPTY) : stoppedMs;
+      record(stoppedMs, heldMs);
+    }
     lastResultMs = Math.max(lastResultMs, now.wallMs);
     if (verdict.getFinallyFailed() && finallyFailed++ == 0) {
       finallyFailedIndex = job.index;
@@ -146,6 +157,7 @@ public final class Usage {
         .setCpuMs(Codecs.encode(cpuMs))
         .setPeakMemoryMib(Codecs.encode(peakMemoryMib))
         .setAttemptMs(attemptMs == null ? ByteString.EMPTY : Codecs.encode(attemptMs))
+        .setStoppedMs(stoppedMs == null ? ByteString.EMPTY : Codecs.encode(stoppedMs))
         .setLongestAttemptMs(longestAttemptMs)
         .setLastResultMs(lastResultMs)
         .setTimed(timed)

@@ -12,6 +12,7 @@ import squall.api.Counts;
 import squall.api.JobCounts;
 import squall.core.model.BatchIds;
 import squall.core.model.Codecs;
+import squall.core.model.StragglerRule;
 import squall.core.proto.BatchHeader;
 import squall.core.proto.Part;
 import squall.server.call.Calls;
@@ -111,6 +112,13 @@ public record Standing(long batch, List<Part> parts) {
         .thenCompose(
             reruns -> Calls.all(reruns.stream().map(it -> it.awaitsLastWords(finder)).toList()))
         .thenApply(answers -> answers.contains(true));
+  }
+
+  /** Goes by the jobs that ran to their own end, so that one which hung hides no other. */
+  public StragglerRule stragglerRule() {
+    Histogram endedMs = histogram(part -> part.getUsage().getRunMs());
+    endedMs.subtract(histogram(part -> part.getUsage().getStoppedMs()));
+    return new StragglerRule(endedMs);
   }
 
   /** One of the parts' histograms, added up. */

@@ -17,8 +17,7 @@ import squall.core.proto.Part;
  */
 public record Stragglers(long count, int worstIndex, double worstRatio) {
   /** Empty if there are none. The parts must have their detail. */
-  public static Optional<Stragglers> among(List<Part> parts, Histogram endedMs) {
-    StragglerRule rule = new StragglerRule(endedMs);
+  public static Optional<Stragglers> among(List<Part> parts, StragglerRule rule) {
     return parts.stream()
         .<Stragglers>mapMulti(
             (part, found) -> {

@@ -40,9 +40,7 @@ public record StragglerListing(Finder finder) {
   private static Query query(Standing sweep, int limit) {
     StragglersQuery.Builder query =
         StragglersQuery.newBuilder().setSweep(sweep.batch()).setLimit(limit);
-    new StragglerRule(sweep.histogram(part -> part.getUsage().getRunMs()))
-        .fellowsMs()
-        .ifPresent(query::setFellowsMs);
+    sweep.stragglerRule().fellowsMs().ifPresent(query::setFellowsMs);
     return Query.newBuilder().setStragglers(query).build();
   }
 

@@ -134,7 +134,7 @@ public final class SweepReads {
     Capacity.of(sweep, standing.parts(), obstacles.machines().growth().slotsPerMs())
         .flatMap(capacity -> forecast(standing, sweep, capacity, runMs, deadlineMs))
         .ifPresent(outlook::setForecast);
-    Stragglers.among(standing.parts(), runMs)
+    Stragglers.among(standing.parts(), standing.stragglerRule())
         .ifPresent(found -> Outlooks.addStragglers(outlook, standing.batch(), found));
     missedSaves(standing).ifPresent(outlook::addNotes);
     SweepCosts.add(outlook, standing.parts());
