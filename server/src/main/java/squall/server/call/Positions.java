@@ -27,6 +27,16 @@ public interface Positions {
    */
   Optional<String> issue(int mostParts);
 
+  /** The same, but other callers can crowd this one out only once it has used its own ration. */
+  default Optional<String> issue(int mostParts, Ration own) {
+    return issue(mostParts);
+  }
+
+  /** It is enough for every answer to a command, however long that waits. */
+  static Ration rationOfACaller() {
+    return new Ration(500, 50);
+  }
+
   /** What one of this cluster's says. Any other text says nothing. */
   default List<CommitPosition> read(String position) {
     return List.of();

@@ -24,6 +24,7 @@ import squall.api.Frames;
 import squall.replication.wire.CommitPosition;
 import squall.replication.wire.CommitPositions;
 import squall.server.call.Positions;
+import squall.server.call.Ration;
 
 /**
  * Signs positions with the cluster's secret. One that comes back is thus proof of what was
@@ -34,11 +35,6 @@ public final class SignedPositions implements Positions {
 
   /** As text it stays under 1 KiB, past which servers of any release drop a connection. */
   static final int FOR_CALLERS_BYTES = 700;
-
-  /** However busy the server, it issues 500 a second. One holder is enough to show a loss. */
-  private static final long GAP_MS = 2;
-
-  private static final long BURST_MS = 1_000;
 
   /** So many groups' positions fit in one part, however large their numbers. */
   private static final int RANGE = 16;
@@ -51,7 +47,9 @@ public final class SignedPositions implements Positions {
   private final LongSupplier clockMs;
   private final Supplier<List<CommitPosition>> seen;
   private final Consumer<CommitPosition> required;
-  private final AtomicLong nextMs = new AtomicLong(Long.MIN_VALUE);
+
+  /** However busy the server, it issues 500 a second beyond its callers' own rations. */
+  private final Ration shared = new Ration(500, 2);
 
   private final AtomicLong turns = new AtomicLong();
 
@@ -72,7 +70,16 @@ public final class SignedPositions implements Positions {
 
   @Override
   public Optional<String> issue(int mostParts) {
-    if (!isDue()) {
+    return draw(mostParts, shared);
+  }
+
+  @Override
+  public Optional<String> issue(int mostParts, Ration own) {
+    return draw(mostParts, own).or(() -> issue(mostParts));
+  }
+
+  private Optional<String> draw(int mostParts, Ration ration) {
+    if (!ration.take(clockMs.getAsLong())) {
       return Optional.empty();
     }
     List<CommitPosition> all = seen.get();
@@ -80,7 +87,7 @@ public final class SignedPositions implements Positions {
     List<String> parts = new ArrayList<>(List.of(take(rest)));
     while (rest.hasNext() && parts.size() < mostParts) {
       parts.add(take(rest));
-      nextMs.addAndGet(GAP_MS);
+      ration.takeMore(1);
     }
     if (rest.hasNext() && mostParts > 1) {
       parts.set(mostParts - 1, takeRange(all));
@@ -99,13 +106,6 @@ public final class SignedPositions implements Positions {
         Hashing.consistentHash(Hashing.murmur3_128().hashLong(turns.getAndIncrement()), ranges);
     Stream<CommitPosition> some = all.stream().filter(it -> it.getGroup() / RANGE == range);
     return range + AFTER_RANGE + take(Iterators.peekingIterator(some.iterator()));
-  }
-
-  private boolean isDue() {
-    long nowMs = clockMs.getAsLong();
-    long dueMs = nextMs.get();
-    return nowMs >= dueMs
-        && nextMs.compareAndSet(dueMs, Math.max(dueMs, nowMs - BURST_MS) + GAP_MS);
   }
 
   /** Signs as many as fit. */

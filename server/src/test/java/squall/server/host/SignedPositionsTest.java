@@ -10,6 +10,8 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import squall.replication.wire.CommitPosition;
+import squall.server.call.Positions;
+import squall.server.call.Ration;
 
 class SignedPositionsTest {
   private final List<CommitPosition> required = new ArrayList<>();
@@ -91,6 +93,25 @@ class SignedPositionsTest {
     }
 
     assertThat(issued).isEqualTo(500);
+  }
+
+  @Test
+  void aBusyCallerTakesNoPositionFromACommand() {
+    SignedPositions server = server("secret", 1);
+    Ration harness = Positions.rationOfACaller();
+    Ration command = Positions.rationOfACaller();
+    int toHarness = 0;
+
+    for (nowMs = 0; nowMs < 60_000; nowMs++) {
+      for (int call = 0; call < 5; call++) {
+        toHarness += server.issue(1, harness).isPresent() && nowMs >= 59_000 ? 1 : 0;
+      }
+      if (nowMs % 50 == 0) {
+        assertThat(server.issue(1, command)).isPresent();
+      }
+    }
+
+    assertThat(toHarness).isEqualTo(520);
   }
 
   private SignedPositions server(String secret, int groups) {

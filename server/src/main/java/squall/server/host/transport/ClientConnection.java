@@ -13,6 +13,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import squall.server.call.Positions;
+import squall.server.call.Ration;
 import squall.server.call.Refusal;
 import squall.server.host.security.Tokens;
 
@@ -63,6 +65,7 @@ public final class ClientConnection {
 
   private boolean known;
   private boolean keepsPosition;
+  private final Ration ownPositions = Positions.rationOfACaller();
   private LongSupplier protocolBytes = () -> 0;
 
   /** Of the most important call that it has carried. */
@@ -165,7 +168,12 @@ public final class ClientConnection {
 
   /** What to tell its caller, with an answer. */
   public Optional<String> nextPosition(int mostParts) {
-    return known && keepsPosition ? loop.guard.positions().issue(mostParts) : Optional.empty();
+    if (!known || !keepsPosition) {
+      return Optional.empty();
+    }
+    // Workers are too many for a ration each, and take no verdicts.
+    Positions positions = loop.guard.positions();
+    return streams > 0 ? positions.issue(mostParts) : positions.issue(mostParts, ownPositions);
   }
 
   private void becomeKnown() {
