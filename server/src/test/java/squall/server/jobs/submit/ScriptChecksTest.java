@@ -7,15 +7,18 @@ import org.junit.jupiter.api.Test;
 import squall.api.CheckScriptsReply;
 import squall.api.CheckScriptsRequest;
 import squall.api.File;
-import squall.api.ScriptName;
 
 class ScriptChecksTest {
-  /** It sends a blank for each file that is named, and then the whole of each that was opened. */
+  /** It first asks with no files, and then sends only those that the reply names. */
   @Test
-  void thePythonClientOfTheLastReleaseIsLedToAFaultyFile() {
-    assertThat(ScriptChecks.check(CheckScriptsRequest.getDefaultInstance()).getNamesList())
-        .containsExactly(ScriptName.newBuilder().setPath("*").setForShell(true).build());
-    assertThat(check("").getOpenedList()).containsExactly("src/settings");
+  void aClientThatWouldSendNoFileIsRefusedByName() {
+    assertThat(ScriptChecks.check(CheckScriptsRequest.getDefaultInstance()).getRefusal())
+        .contains("Python client of Squall 0.5.0", "Upgrade the client");
+  }
+
+  @Test
+  void filesThatAreSentAreJudged() {
+    assertThat(check("FW=1\n")).isEqualTo(CheckScriptsReply.getDefaultInstance());
     assertThat(check("FW=1\r\n").getRefusal()).contains("src/settings has carriage returns");
   }
 
