@@ -2,6 +2,7 @@ package squall.api;
 
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -26,6 +27,9 @@ public final class Strikes {
   /** However many retries it has. */
   private static final int MOST_SHUTDOWNS = 16;
 
+  /** A job that only ever stalls the same few machines must end too. */
+  private static final int MOST_WITH_STALLS = 30;
+
   private static final int RENEWALS_IN_LEASE = 6;
 
   private Strikes() {}
@@ -43,8 +47,9 @@ public final class Strikes {
 
   /** Whether the job is to be failed without being run. */
   public static boolean areTooMany(Lease lease) {
-    if (lease.getLosses() < TO_FAIL) {
-      return false;
+    int count = lease.getLosses() - repeatedStalls(lease);
+    if (count < TO_FAIL) {
+      return lease.getLosses() >= MOST_WITH_STALLS;
     }
     // A reboot from outside leaves the same record, so each of its retries covers one more.
     List<Attempt> strikes = of(lease);
@@ -52,7 +57,26 @@ public final class Strikes {
         !strikes.isEmpty() && strikes.stream().allMatch(Attempt::getShutDown)
             ? Integer.toUnsignedLong(lease.getSpec().getRetries())
             : 0;
-    return lease.getLosses() >= Math.min(MOST_SHUTDOWNS, TO_FAIL + covered);
+    return count >= Math.min(MOST_SHUTDOWNS, TO_FAIL + covered);
+  }
+
+  /**
+   * A count that began under 0.5.0 has each lease that was lost then, with no attempt marked as a
+   * strike. A machine that lost several of those is one machine, as it was to that release.
+   */
+  private static int repeatedStalls(Lease lease) {
+    int unmarked = lease.getLosses() - among(lease.getAttemptsList()).size();
+    List<String> machines =
+        lease.getAttemptsList().stream()
+            .takeWhile(it -> !it.getStrike())
+            .filter(it -> it.getOutcome() == Outcome.OUTCOME_LOST || it.getShutDown())
+            .map(it -> it.getShutDown() ? "epoch " + it.getEpoch() : it.getWorker())
+            .toList();
+    if (unmarked <= 0 || machines.isEmpty()) {
+      return 0;
+    }
+    int from = Math.max(0, machines.size() - unmarked);
+    return unmarked - Set.copyOf(machines.subList(from, machines.size())).size();
   }
 
   /** Whether a job has had too many for chance, or a little progress, to explain one more. */

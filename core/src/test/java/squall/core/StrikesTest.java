@@ -80,6 +80,18 @@ class StrikesTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"1, 6, false", "1, 29, false", "1, 30, true", "5, 10, false", "6, 6, true"})
+  void leasesThatWereLostUnderTheLastReleaseCountOnceForEachMachine(
+      int machines, int losses, boolean tooMany) {
+    Lease.Builder lease = Lease.newBuilder().setLosses(losses);
+    for (int i = Math.max(0, losses - 20); i < losses; i++) {
+      lease.addAttemptsBuilder().setOutcome(Outcome.OUTCOME_LOST).setWorker("w" + i % machines);
+    }
+
+    assertThat(Strikes.areTooMany(lease.build())).isEqualTo(tooMany);
+  }
+
+  @ParameterizedTest
   @CsvSource({"lost+:a", "shutdown+:a", "released:a", "sliced+:a", "setup:a", "room:a"})
   void whatTheJobCannotHaveCausedNeverCounts(String attempt) {
     for (int i = 0; i < 40; i++) {
