@@ -15,6 +15,7 @@ import java.security.cert.CertificateNotYetValidException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import squall.platform.PeerGuard;
@@ -84,17 +85,17 @@ final class Handshake {
     require("handshake format", fields.getFirst(), FORMAT);
     require("greeting's length", Integer.toString(fields.size()), "6");
     require("cluster ID", fields.get(2), self.clusterId());
+    theirAddress = fields.get(3);
+    theirCredential = shown;
     int protocol = Objects.requireNonNullElse(Ints.tryParse(fields.get(1)), 0);
     if (protocol != self.protocol()) {
       throw new OtherProtocolException(protocol, self.protocol());
     }
     require("side", fields.get(4), side(dialled == null));
-    theirAddress = fields.get(3);
     if (dialled != null) {
       require("peer address", theirAddress, dialled);
     }
     theirGreeting = text;
-    theirCredential = shown;
     return ByteString.copyFrom(proof(greeting, theirGreeting))
         .concat(ByteString.copyFromUtf8(guard.version() + " " + theirStanding().name()));
   }
@@ -131,6 +132,13 @@ final class Handshake {
           new PeerRefusal.CertificateDates(reason);
       default -> new PeerRefusal.Stranger(reason);
     };
+  }
+
+  /** The address in the other end's greeting, if its certificate vouches for that. */
+  Optional<String> vouchedAddress() {
+    return theirCredential != null && theirStanding() == Standing.WELCOME
+        ? Optional.of(theirAddress)
+        : Optional.empty();
   }
 
   /** As it is now. */

@@ -76,6 +76,11 @@ final class Link implements PeerConnection.Owner {
     return Optional.ofNullable(refusal);
   }
 
+  /** For one that was met in a call from that peer. Any thread may call this. */
+  void noteRefusal(PeerRefusal why) {
+    refusal = why;
+  }
+
   void opened(Channel opened) {
     channel = opened;
   }

@@ -47,6 +47,9 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
     /** The other end is not one of ours. The connection is about to close. */
     void refused(PeerRefusal refusal);
 
+    /** It has proved that it is the server at this address, but speaks another protocol. */
+    default void isOfOtherRelease(String address, PeerRefusal refusal) {}
+
     /** {@code byPeer} is false if this end gave up. */
     default void closed(boolean byPeer) {}
   }
@@ -111,7 +114,11 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
   public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
     if (failure instanceof DecoderException) {
       if (!gaveUp) {
-        owner.refused(Handshake.refusal(failure));
+        PeerRefusal refusal = Handshake.refusal(failure);
+        owner.refused(refusal);
+        if (refusal instanceof PeerRefusal.OtherProtocol) {
+          handshake.vouchedAddress().ifPresent(address -> owner.isOfOtherRelease(address, refusal));
+        }
       }
       gaveUp = true;
     } else if (!(failure instanceof IOException)) {

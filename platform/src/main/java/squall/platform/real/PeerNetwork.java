@@ -93,9 +93,11 @@ public final class PeerNetwork implements Network, AutoCloseable {
   /** Pulses keep that link trying. */
   @Override
   public Optional<PeerRefusal> refusal(String address) {
-    return Optional.ofNullable(links.get(address))
-        .map(byTraffic -> byTraffic.get(Traffic.CONTROL))
-        .flatMap(Link::refusal);
+    return control(address).flatMap(Link::refusal);
+  }
+
+  private Optional<Link> control(String address) {
+    return Optional.ofNullable(links.get(address)).map(byTraffic -> byTraffic.get(Traffic.CONTROL));
   }
 
   @Override
@@ -292,6 +294,12 @@ public final class PeerNetwork implements Network, AutoCloseable {
     @Override
     public void refused(PeerRefusal refusal) {
       logRefusal(host, refusal.reason());
+    }
+
+    /** With TLS it may hang up on our own calls before its greeting has left. */
+    @Override
+    public void isOfOtherRelease(String address, PeerRefusal refusal) {
+      control(address).ifPresent(link -> link.noteRefusal(refusal));
     }
   }
 }

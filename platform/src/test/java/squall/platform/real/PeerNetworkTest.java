@@ -99,6 +99,21 @@ class PeerNetworkTest {
   }
 
   @Test
+  void withTlsACallTellsThatItsCallerIsOfAnotherRelease() throws Exception {
+    X509Bundle authority = newAuthority();
+    RealPlatform older = start(settings(there, there, issue(authority, authority)));
+    RealPlatform newer =
+        start(new PeerSettings("cluster", "secret", 2, here, here, issue(authority, authority)));
+    Inbox.on(newer);
+
+    // The older one does not listen, so it answers no call.
+    newer.network().send(there, Traffic.CONTROL, ByteString.copyFromUtf8("hello"));
+    sendUntil(older, here, () -> newer.network().refusal(there).isPresent());
+
+    assertThat(newer.network().refusal(there)).contains(new PeerRefusal.OtherProtocol(1, 2));
+  }
+
+  @Test
   void aCertificateThatIsNotValidByThisClockIsToldFromAStrangers() throws Exception {
     X509Bundle authority = newAuthority();
     Instant tomorrow = Instant.now().plusSeconds(86_400);
