@@ -98,7 +98,7 @@ public final class Owed {
     wordMayCome = !state.lostLeases(job).isEmpty();
     listOf(job.batch).forEach(this::add);
     SavedFailures saved = state.savedFailures(job);
-    OldFailures old = new OldFailures(id(job.batch), job.batch.spec());
+    OldFailures old = new OldFailures(id(job.batch), job.batch.spec(), state.now());
     old.ofSave(saved).forEach(this::add);
     old.ofAttempts(state.attempts(job), saved).forEach(this::add);
   }
@@ -155,7 +155,7 @@ public final class Owed {
     List<OwedCase> stored =
         state.owed(run.id, job.index).stream().filter(it -> !cameAfterEnd(it)).toList();
     String version = stored.isEmpty() ? id : id + " " + digest(stored);
-    all.addAll(new OldFailures(id, run.spec()).ofEnded(record, report(run, record)));
+    all.addAll(new OldFailures(id, run.spec(), state.now()).ofEnded(record, report(run, record)));
     if (!(all.isEmpty() && stored.isEmpty()) && !answered.contains(version)) {
       runs.add(version);
       all.forEach(it -> add(it.getRun().isEmpty() ? it.toBuilder().setRun(id).build() : it));

@@ -23,19 +23,25 @@ import squall.api.Retries;
 import squall.api.SavedFailures;
 import squall.core.model.OwedKeys;
 import squall.core.proto.Ended;
+import squall.core.state.ApplyContext;
 
 /**
  * Gives as owed cases the failures that workers of 0.5.0 and earlier sent with their saves and
  * endings. Those with names can be cleared as usual. Where only a digest was kept, no run can pass.
  *
  * @param run its job's ID. The same failure in another run is another, which no save has cleared
+ * @param placesByKey false while entries before format 12 are applied
  */
-public record OldFailures(String run, JobSpec spec) {
+public record OldFailures(String run, JobSpec spec, boolean placesByKey) {
   private static final OwedCase DIGEST =
       OwedKeys.unknown("(failures that Squall 0.5.0 kept without their names)");
 
   private static final OwedCase OLDER =
       OwedKeys.unknown("(failures that Squall 0.4.0 named less exactly)");
+
+  public OldFailures(String run, JobSpec spec, ApplyContext now) {
+    this(run, spec, !now.isApplyingFormatBelow(12));
+  }
 
   /** Those of a job's attempts, but for hand-backs that its save has taken in. */
   public List<OwedCase> ofAttempts(List<Attempt> attempts, SavedFailures saved) {
@@ -104,8 +110,12 @@ public record OldFailures(String run, JobSpec spec) {
         all.add(keyed(owed, run));
       } else if ((int) (key >>> Integer.SIZE) == hash(failed.getName())) {
         all.add(keyed(owed.setPathHash((int) key), run));
+      } else if (placesByKey) {
+        // Only its key tells which suite it is in, or under which plan it has its number. With this
+        // kind, a worker that cannot work that out lets no namesake clear it.
+        owed.setKind(OwedCase.Kind.KIND_UNKNOWN).setIdHash((int) (key >>> Integer.SIZE));
+        all.add(keyed(owed.setPathHash((int) key), run + " " + owed.getIdHash()));
       } else {
-        // Only its key tells which suite it is in, or under which plan it has its number.
         all.add(DIGEST);
       }
     }

@@ -269,6 +269,21 @@ class CaseReportsTest {
   }
 
   @Test
+  void aSavedFailureWhoseKeyHasItsSuiteIsOwedByThatKey() {
+    desk.submit(array("1").setJob(suite));
+    Lease lease = depot.lease();
+    var save = CheckpointRequest.newBuilder().setId(lease.getJobId()).setEpoch(lease.getEpoch());
+    save.getFailuresBuilder().addKeys(5L << Integer.SIZE | 7).addCasesBuilder().setName("crc");
+    depot.cluster.call(
+        depot.cluster.front(0).leases()::saveCheckpoint, save.setSequence(1).build());
+    depot.pass(60_000);
+
+    assertThat(depot.lease().getOwed().getCasesList())
+        .map(it -> List.of(it.getFailed().getName(), it.getIdHash(), it.getPathHash()))
+        .containsExactly(List.of("crc", 5, 7));
+  }
+
+  @Test
   void aSaveWhoseReportWasOnlyUnfinishedIsNoFailure() {
     long name = Hashing.murmur3_32_fixed().hashString("(unfinished)", UTF_8).padToLong();
     var saved = SavedFailures.newBuilder().addKeys(name << Integer.SIZE | 7);

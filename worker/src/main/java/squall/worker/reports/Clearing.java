@@ -4,7 +4,9 @@ import static squall.api.CaseState.CASE_STATE_FAILED;
 import static squall.api.CaseState.CASE_STATE_PASSED;
 import static squall.api.CaseState.CASE_STATE_SKIPPED;
 
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -41,6 +43,7 @@ final class Clearing {
   private final List<Found> cases;
   private final Set<String> reports;
   private final LaterCases byId = new LaterCases();
+  private final ListMultimap<String, Integer> byName = ArrayListMultimap.create();
   private final Scopes scopes;
   private final SameCases<Boolean> scopesWithPass = new SameCases<>(Boolean::logicalOr);
 
@@ -71,6 +74,7 @@ final class Clearing {
       if (stems.contains(CaseNames.stem(one.getName()))
           || CaseNames.invokedBy(one.getName()).stream().anyMatch(stems::contains)) {
         byId.add(one, i);
+        byName.put(CaseNames.stem(one.getName()), i);
       }
       if (is(i, CASE_STATE_SKIPPED) && CaseNames.scope(one).isPresent()) {
         skippedScopes.add(CaseId.of(CaseNames.scope(one).orElseThrow(), List.of()), i);
@@ -96,9 +100,43 @@ final class Clearing {
           .findFirst()
           .or(() -> alike.stream().findFirst());
     }
+    if (owed.hasIdHash()) {
+      return withIdHash(owed);
+    }
     return byId.find(owed.getFailed())
         .or(() -> underProve(owed).flatMap(byId::find))
         .filter(it -> missingReport(owed).isEmpty() && isCountedAlike(owed, cases.get(it)));
+  }
+
+  /**
+   * Finds a failure that 0.5.0 saved, as that release knew it. Of several, one that did not pass.
+   */
+  private Optional<Integer> withIdHash(OwedCase owed) {
+    String name = owed.getFailed().getName();
+    String stem = CaseNames.stem(name);
+    Multiset<CasePlaces.Report> namesakes = HashMultiset.create();
+    List<Integer> alike = new ArrayList<>();
+    for (int i : byName.get(stem)) {
+      Found found = cases.get(i);
+      String around = found.origin().suites() + found.origin().plans();
+      // A resumed program may count from 1 again. Only the same plan shows that it began anew.
+      boolean mayBeAnother =
+          lease.hasCheckpoint() && found.origin().plans().contains(Origin.NO_PLAN);
+      if (CasePlaces.hash(around + "\n" + name) == owed.getIdHash()
+          && isCountedAlike(owed, found)
+          && !mayBeAnother) {
+        int number = namesakes.add(found.report(), 1) + 1;
+        if (name.equals(found.name())
+            ? number == 1
+            : name.equals(found.name() + " (" + number + ")")) {
+          alike.add(i);
+        }
+      }
+    }
+    return alike.stream()
+        .filter(it -> !is(it, CASE_STATE_PASSED))
+        .findFirst()
+        .or(() -> alike.stream().findFirst());
   }
 
   /** Another report may be another board's, whatever its cases are called. */
@@ -112,7 +150,8 @@ final class Clearing {
    * @param wasPassedOver the job went on after it, so that later cases prove nothing
    */
   boolean clears(OwedCase owed, boolean wasPassedOver) {
-    if (owed.getKind() == Kind.KIND_UNKNOWN || missingReport(owed).isPresent()) {
+    if ((owed.getKind() == Kind.KIND_UNKNOWN && !owed.hasIdHash())
+        || missingReport(owed).isPresent()) {
       return false;
     }
     if (isPassedByName(owed)) {

@@ -187,7 +187,7 @@ final class Judgement {
   }
 
   private String why(OwedCase owed) {
-    if (owed.getKind() == Kind.KIND_UNKNOWN) {
+    if (owed.getKind() == Kind.KIND_UNKNOWN && !owed.hasIdHash()) {
       return "No run can clear failures whose names were not kept. Waive the job, or submit it"
           + " anew";
     }

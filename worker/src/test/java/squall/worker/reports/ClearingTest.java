@@ -25,6 +25,7 @@ import squall.api.CaseReport;
 import squall.api.CaseReports;
 import squall.api.Lease;
 import squall.api.Outcome;
+import squall.api.OwedCase;
 import squall.api.OwedCases;
 
 /** A rerun passes if and only if it passes each case that failed, whatever its tool calls them. */
@@ -418,6 +419,35 @@ class ClearingTest {
       files.add((char) ('a' + file) + time + "." + format + "=" + plan + String.join("", suites));
     }
     return String.join(" & ", files);
+  }
+
+  /** That release kept its name, and a hash of its suites and its name. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "r.xml=[board;+test/usb;] | usb | true",
+        "r.xml=[board;~test/usb;+test/c;] | usb | false",
+        "r.xml=[other;+test/usb;] | usb | false",
+        "s.xml=[board;+test/usb;] | usb | false",
+        "r.xml=[other;+test/usb;];[board;+test/usb;] | usb | true",
+        "r.xml=[board;+test/usb;] | usb (2) | false",
+        "r.xml=[board;+test/usb;+test/usb;] | usb (2) | true"
+      })
+  void aFailureThatTheLastReleaseSavedIsClearedOnlyInItsSuite(
+      String files, String name, boolean passes) throws IOException {
+    OwedCases.Builder owed = OwedCases.newBuilder();
+    owed.addCasesBuilder()
+        .setKey(1)
+        .addIds(1)
+        .setKind(OwedCase.Kind.KIND_UNKNOWN)
+        .setStanding(OwedCase.Standing.STANDING_SHOWN)
+        .setIdHash(CasePlaces.hash("/board\ntest." + name))
+        .setPathHash(CasePlaces.hash("r.xml"))
+        .getFailedBuilder()
+        .setName("test." + name);
+
+    assertThat(run(files, owed.build()).getCounts().getFailed()).isEqualTo(passes ? 0 : 1);
   }
 
   private CaseReport run(String files, @Nullable OwedCases owed) throws IOException {

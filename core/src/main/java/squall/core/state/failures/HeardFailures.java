@@ -37,7 +37,7 @@ public record HeardFailures(
 
   public void record(Started job, Verdict failure, boolean countsCrash) {
     String id = new JobId(job.batch.id, job.index).toString();
-    var saved = new OldFailures(id, job.batch.spec()).ofSave(checkpoints.failures(job));
+    var saved = new OldFailures(id, job.batch.spec(), now).ofSave(checkpoints.failures(job));
     owed.record(job, failure, countsCrash, saved);
   }
 
