@@ -27,6 +27,20 @@ public final class FailedAttempts {
     return all;
   }
 
+  /** Whether a job with reports has one of which no case is recorded, not even as failed. */
+  public static boolean anyWithoutCases(Job job) {
+    FailureBeforeCancel last = job.getFailureBeforeCancel();
+    List<Attempt> failures =
+        job.getAttemptsList().stream()
+            .limit(Math.max(0, job.getAttemptsCount() - (job.hasResult() ? 1 : 0)))
+            .filter(it -> Retries.isFailure(it, job.getSpec()))
+            .toList();
+    return job.getSpec().getReportsCount() > 0
+        && (failures.isEmpty()
+            ? job.hasFailureBeforeCancel() && !last.hasReport() && !last.hasFailedCases()
+            : failures.stream().anyMatch(it -> !it.hasReport() && !it.hasFailedCases()));
+  }
+
   /** The job, if its last attempt had ended so. */
   public static Job as(Job job, Outcome outcome, int exitCode, CaseReport report) {
     Result.Builder result =

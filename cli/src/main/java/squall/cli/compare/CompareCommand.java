@@ -122,10 +122,10 @@ final class CompareCommand extends ClientCommand {
     }
   }
 
-  private static Operand open(String given, @Nullable SquallClient client) {
+  private Operand open(String given, @Nullable SquallClient client) {
     try {
       return client == null || Operand.isExport(given)
-          ? Operand.ofExport(given)
+          ? Operand.ofExport(given, byJob)
           : new Operand(given, new JobSource.Live(client));
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -43,15 +43,22 @@ record Operand(String id, JobSource jobs) implements Side, Closeable {
     return Files.exists(Path.of(given)) || given.contains("/") || given.contains(".");
   }
 
-  static Operand ofExport(String file) throws IOException {
+  static Operand ofExport(String file, boolean byJob) throws IOException {
     ExportedJobs jobs =
         ExportedJobs.read(
             Path.of(file), Selector.newBuilder().setWithReruns(true).build(), Operand::isNeeded);
     Operand operand = new Operand(jobs.selector().getId(), jobs);
-    if (Selectors.isNarrowed(jobs.selector())) {
+    try {
+      if (Selectors.isNarrowed(jobs.selector())) {
+        throw CliException.usage(
+            "%s holds only some jobs of its sweep. Export all of them, with no filter.", file);
+      }
+      if (!byJob) {
+        jobs.checkHasCases();
+      }
+    } catch (CliException e) {
       operand.close();
-      throw CliException.usage(
-          "%s holds only some jobs of its sweep. Export all of them, with no filter.", file);
+      throw e;
     }
     return operand;
   }

@@ -27,6 +27,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.Counts;
+import squall.api.FailedAttempts;
 import squall.api.Ids;
 import squall.api.Job;
 import squall.api.JobCounts;
@@ -69,6 +70,8 @@ final class Excerpt implements ExportFile.Visitor {
   private boolean lacksFailedAfter;
   private boolean lacksFailuresBeforeCancels;
   private boolean marksSkipsOnlyBySweep;
+  private boolean lacksAttemptsReports;
+  private @Nullable String lackingCases;
 
   Excerpt(Selector asked, Spool spool, Predicate<FieldDescriptor> fields) {
     this.asked = asked;
@@ -98,6 +101,7 @@ final class Excerpt implements ExportFile.Visitor {
   public void apiLevel(int level) {
     lacksFailuresBeforeCancels = level < 2;
     marksSkipsOnlyBySweep = level < 5;
+    lacksAttemptsReports = level >= 2 && level < 4;
   }
 
   @Override
@@ -126,6 +130,9 @@ final class Excerpt implements ExportFile.Visitor {
       if (job.hasIndex()) {
         jobsBySweep.add(sweep);
         cancelledBySweep.add(sweep, job.getState() == JobState.JOB_STATE_CANCELLED ? 1 : 0);
+      }
+      if (lacksAttemptsReports && FailedAttempts.anyWithoutCases(job)) {
+        lackingCases = job.getId();
       }
       unfinished += JobCounts.hasEnded(job) && !job.getUnsettled() ? 0 : 1;
     }
@@ -194,6 +201,11 @@ final class Excerpt implements ExportFile.Visitor {
         .map(Sweep::getId)
         .filter(family()::contains)
         .findFirst();
+  }
+
+  /** A job with a failed attempt whose cases the command of 0.5.0 may have left out. */
+  Optional<String> lackingCases() {
+    return Optional.ofNullable(lackingCases);
   }
 
   /** With the export's own selector, if it named no ID or queue. */

@@ -117,6 +117,17 @@ public final class ExportedJobs implements JobSource, Closeable {
     return excerpt.madeMs();
   }
 
+  /** Refuses a question about cases, if the file may lack some. */
+  public void checkHasCases() {
+    Optional<String> job = excerpt.lackingCases();
+    if (job.isPresent()) {
+      throw CliException.usage(
+          "%s was written by the command of Squall 0.5.0, and may lack the cases of a failed"
+              + " attempt of %s. Export it again with this command, or compare with --by-job.",
+          file, job.get());
+    }
+  }
+
   /** Among the jobs of that ID or queue. */
   public long unfinished() {
     return excerpt.unfinished();

@@ -6,10 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import squall.api.Counts;
 import squall.api.Selector;
+import squall.cli.Desk;
+import squall.cli.ExitCode;
 import squall.core.filter.Fold;
 
 /** An older command drops the fields that it does not know, which must not let a gate pass. */
@@ -74,11 +77,36 @@ class OlderExportsTest {
 
   @Test
   void aFilterOnStateHidesNoLoss() throws IOException {
-    assertThatThrownBy(() -> gate(",\"mayLackRuns\":true", "", 1000)).hasMessageContaining("--loss");
-    var failures = Selector.newBuilder().setId("s4qo").setWithReruns(true).putWhere("state", "failed");
+    assertThatThrownBy(() -> gate(",\"mayLackRuns\":true", "", 1000))
+        .hasMessageContaining("--loss");
+    var failures =
+        Selector.newBuilder().setId("s4qo").setWithReruns(true).putWhere("state", "failed");
 
     assertThatThrownBy(() -> ExportedJobs.read(file, failures.build()).close())
         .hasMessageContaining("--loss");
+  }
+
+  @Test
+  void casesAreNotComparedIfAnOlderCommandMayHaveLeftSomeOut() throws IOException {
+    String export =
+        """
+        {"export":{"format":2,"apiLevel":2,"id":"s4qo"}}
+        {"sweep":{"id":"s4qo","total":1,"succeeded":1}}
+        {"job":{"id":"s4qo:1","index":1,"state":"JOB_STATE_SUCCEEDED","result":{},\
+        "spec":{"reports":["tap:-"]},"attempts":[{"outcome":"OUTCOME_FAILED","exitCode":1},{}]}}
+        {"end":{"jobs":1}}
+        """;
+    String[] compare = {"compare", file.toString(), file.toString()};
+    Desk desk = new Desk(Map.of());
+
+    Files.writeString(file, export);
+    assertThat(desk.run(compare).err()).contains("command of Squall 0.5.0", "s4qo:1", "--by-job");
+    assertThat(desk.run("compare", compare[1], compare[2], "--by-job").exitCode()).isZero();
+
+    Files.writeString(
+        file,
+        export.replace("1},{}", "1,\"failedCases\":{\"names\":[\"crc\"],\"whole\":true}},{}"));
+    assertThat(desk.run(compare).exitCode()).isNotEqualTo(ExitCode.USAGE);
   }
 
   private Counts gate(String inSweep, String inFailure, long failedMs) throws IOException {
