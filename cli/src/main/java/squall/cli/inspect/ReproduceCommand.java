@@ -129,7 +129,7 @@ final class ReproduceCommand extends ClientCommand {
     if (job.getSpec().getFilesDigest().isEmpty()) {
       return;
     }
-    var shipped = client.call(JobsGrpc.getGetFilesMethod(), Selectors.job(id));
+    var shipped = client.call(JobsGrpc.getGetFilesMethod(), Selectors.wholeFiles(id));
     for (String empty : shipped.getFoldersList()) {
       Files.createDirectories(inside(folder, empty));
     }

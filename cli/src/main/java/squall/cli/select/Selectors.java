@@ -36,6 +36,11 @@ public final class Selectors {
     return JobRequest.newBuilder().setId(id).build();
   }
 
+  /** A request for all that a job was sent, its submitter's variables too. */
+  public static JobRequest wholeFiles(String id) {
+    return job(id).toBuilder().setWithInherited(true).build();
+  }
+
   public static boolean isNarrowed(Selector selector) {
     return !selector.getIndexes().isEmpty()
         || selector.getWhereCount() + selector.getWhereNotCount() > 0;

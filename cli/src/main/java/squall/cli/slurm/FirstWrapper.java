@@ -62,7 +62,7 @@ public record FirstWrapper(SlurmScript script, Set<String> ownVariables) {
       return Optional.of(
           new First(
               Ids.isSweep(id) ? client.sweep(id).getJob() : one.getSpec(),
-              client.call(JobsGrpc.getGetFilesMethod(), Selectors.job(one.getId()))));
+              client.call(JobsGrpc.getGetFilesMethod(), Selectors.wholeFiles(one.getId()))));
     } catch (SquallException e) {
       if (e.isTemporary()) {
         throw e;

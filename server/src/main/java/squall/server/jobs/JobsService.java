@@ -214,7 +214,15 @@ public final class JobsService extends JobsGrpc.JobsImplBase {
     String id = request.getId();
     // A worker asks for its jobs' files by ID, and could lease any job.
     boolean isWorker = token.getRole() == Role.ROLE_WORKER;
-    answer(caller, () -> isWorker ? jobs.files(id) : privacy.guard(token, id, jobs.files(id)));
+    answer(
+        caller,
+        () ->
+            isWorker
+                ? jobs.files(id)
+                : privacy.guard(
+                    token,
+                    id,
+                    request.getWithInherited() ? jobs.files(id) : jobs.filesFor(token, id)));
   }
 
   @Override

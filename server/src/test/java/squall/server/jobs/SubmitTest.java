@@ -1,6 +1,7 @@
 package squall.server.jobs;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 import static squall.server.jobs.Desk.array;
 import static squall.server.jobs.Desk.assertRefused;
@@ -13,6 +14,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -21,6 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.File;
 import squall.api.Files;
 import squall.api.Job;
+import squall.api.JobRequest;
 import squall.api.JobSpec;
 import squall.api.Limits;
 import squall.api.Selector;
@@ -153,6 +156,35 @@ class SubmitTest {
   @ValueSource(strings = {"../x", "/etc/x", "a/../x", "", "b//c", "a", "a/b"})
   void aFileCannotLeaveItsFolderOrHideAnother(String path) {
     assertRefused(400, () -> desk.submit(jobs(1, "q").setFiles(files("a", "a.b", path))));
+  }
+
+  @Test
+  void anothersVariablesGoOnlyToACallerThatAsksForThem() {
+    String id = withInheritedKey();
+    desk.cluster.useToken(Token.newBuilder().setName("auditor").build());
+
+    assertThat(firstFile(request(id))).doesNotContain("k3y").contains("Upgrade", "exit 2");
+    assertThat(firstFile(request(id).toBuilder().setWithInherited(true).build())).isEqualTo("k3y");
+  }
+
+  /** The command of 0.5.0 exports what it gets, and asks just as later ones do that need it. */
+  @Test
+  @Tag("known-issue")
+  void norDoTheSubmittersOwn() {
+    String data = firstFile(request(withInheritedKey()));
+
+    assertThatThrownBy(() -> assertThat(data).as("it is withheld").doesNotContain("k3y"))
+        .hasMessageContaining("it is withheld");
+  }
+
+  private String withInheritedKey() {
+    Files.Builder files = files("k3y").toBuilder();
+    files.getFilesBuilder(0).setInherited(true);
+    return desk.submit(jobs(1, "q").setFiles(files)).getFirst();
+  }
+
+  private String firstFile(JobRequest request) {
+    return desk.call(JobsService::getFiles, request).getFiles(0).getData().toStringUtf8();
   }
 
   private static Files files(String... paths) {

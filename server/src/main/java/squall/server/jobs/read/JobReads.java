@@ -2,10 +2,12 @@ package squall.server.jobs.read;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.protobuf.ByteString;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import squall.api.Attempt;
 import squall.api.Checkpoint;
+import squall.api.File;
 import squall.api.Files;
 import squall.api.GetJobsReply;
 import squall.api.GetJobsRequest;
@@ -14,6 +16,7 @@ import squall.api.JobState;
 import squall.api.Limits;
 import squall.api.LogsReply;
 import squall.api.Tail;
+import squall.api.Token;
 import squall.core.model.BatchIds;
 import squall.core.model.Codecs;
 import squall.core.model.JobId;
@@ -27,6 +30,11 @@ import squall.server.jobs.input.Checks;
 
 /** Reads of jobs by ID. Each checks its request, and returns what the loop is to do. */
 public record JobReads(Finder finder, Machines machines) {
+  /** An empty file would let a copy of the job run, and perhaps pass, without those variables. */
+  private static final ByteString WITHHELD =
+      ByteString.copyFromUtf8(
+          "echo 'squall: this command is too old to get the variables of another submitter."
+              + " Upgrade it.' >&2; exit 2\n");
 
   public Supplier<CompletableFuture<GetJobsReply>> jobs(GetJobsRequest request) {
     Checks.atMost("IDs in one call", request.getIdsCount(), Limits.ITEMS_IN_CALL);
@@ -54,6 +62,30 @@ public record JobReads(Finder finder, Machines machines) {
             .check(target)
             .thenCompose(_ -> finder.ask(target, BatchIds.home(target.batch()), query))
             .thenApply(reply -> Codecs.parse(Files.parser(), reply.getFiles()));
+  }
+
+  /** The same, but with no inherited data of another's, which an old command would export. */
+  public Supplier<CompletableFuture<Files>> filesFor(Token token, String id) {
+    Supplier<CompletableFuture<Files>> whole = files(id);
+    return () ->
+        whole
+            .get()
+            .thenCompose(
+                files ->
+                    files.getFilesList().stream().noneMatch(File::getInherited)
+                        ? completedFuture(files)
+                        : finder
+                            .submission(Target.of(id, finder.partitionCount()))
+                            .thenApply(
+                                it -> it.by().equals(token.getName()) ? files : withheld(files)));
+  }
+
+  private static Files withheld(Files files) {
+    Files.Builder rest = files.toBuilder();
+    rest.getFilesBuilderList().stream()
+        .filter(File.Builder::getInherited)
+        .forEach(file -> file.setData(WITHHELD));
+    return rest.build();
   }
 
   public Supplier<CompletableFuture<LogsReply>> logs(String text) {
