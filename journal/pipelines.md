@@ -89,4 +89,4 @@ Two reruns that each read the other's sweep can both pass the check at submissio
 
 A merge's input was checked only while its source existed, so after a delete it could get two builds of three. To refuse every deleted source would break `delete --queue`, and to count folders fails on skips and waivers.
 Now a live source is first turned into the record that a delete stores, and one function judges that. In 60 random histories across an upgrade, 8 had got a refusal before, and none does now.
-A source with reruns that 0.5.0 deleted has no verdicts in its record, so a loss before that delete still goes unseen.
+A source with reruns that 0.5.0 deleted has no verdicts in its record. There the record for late dependants [stands in for them](bugs/merge-got-part-of-a-source-that-0.5.0-deleted.md).

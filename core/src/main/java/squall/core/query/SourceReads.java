@@ -28,7 +28,7 @@ import squall.core.state.files.ObjectRecords;
 /** Finds the runs that a {@code job:} input means: those that {@link Fold} counts. */
 public final class SourceReads {
   /** Each takes at most some 4 KiB. */
-  static final int RESULTS_IN_PAGE = 512;
+  public static final int RESULTS_IN_PAGE = 512;
 
   private final PartitionView state;
   private final RowFilters rowFilters;

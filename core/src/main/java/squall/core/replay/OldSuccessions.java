@@ -44,8 +44,27 @@ public record OldSuccessions(PartitionView state, SourceReads sources) {
       RoaringBitmap failing = state.notPassedWhenDeleted(query.getBatch());
       only.setJobs(Codecs.encode(RoaringBitmap.or(failing, Codecs.bitmap(only.getJobs()))))
           .setNotPassed(Codecs.encode(failing));
+    } else {
+      markFailing(runs, query, page);
     }
     return runs.build();
+  }
+
+  /** That record is of all its runs together, so it counts only against one that has no pass. */
+  private void markFailing(Succession.Builder runs, OutputsQuery query, RoaringBitmap page) {
+    RoaringBitmap failing = state.notPassedWhenDeleted(query.getBatch());
+    if (page.getCardinality() == SourceReads.RESULTS_IN_PAGE) {
+      failing = failing.selectRange(0, page.last() + 1L);
+    }
+    for (Succession.Member.Builder run : runs.getMembersBuilderList()) {
+      RoaringBitmap jobs = Codecs.bitmap(run.getJobs());
+      if (run.getSweep() == query.getBatch()) {
+        jobs.or(failing);
+      }
+      run.setJobs(Codecs.encode(jobs))
+          .setNotPassed(
+              Codecs.encode(RoaringBitmap.andNot(failing, Codecs.bitmap(run.getSucceeded()))));
+    }
   }
 
   private Succession.Builder fromFiles(OutputsQuery query) {
