@@ -10,6 +10,7 @@ import squall.api.ActRequest;
 import squall.api.Counts;
 import squall.api.Exported;
 import squall.api.JobCounts;
+import squall.api.Release;
 import squall.api.RerunRequest;
 import squall.api.Selector;
 import squall.api.SubmitSweepReply;
@@ -148,7 +149,11 @@ final class GateTrial {
 
   private Exported export() {
     int waived = tests.stream().mapToInt(it -> it.waived).sum();
-    return Exported.newBuilder().addAllReruns(reruns).setWaived(waived).build();
+    return Exported.newBuilder()
+        .setApiLevel(Release.API_LEVEL)
+        .addAllReruns(reruns)
+        .setWaived(waived)
+        .build();
   }
 
   private void perhapsAFault() {

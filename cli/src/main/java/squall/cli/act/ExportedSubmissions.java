@@ -83,7 +83,7 @@ final class ExportedSubmissions implements ExportFile.Visitor {
   /** Has the servers refuse a delete if they know more than the export does. */
   ActRequest guard(ActRequest delete) {
     String id = delete.getSelector().getId();
-    Exported.Builder exported = Exported.newBuilder();
+    Exported.Builder exported = Exported.newBuilder().setApiLevel(apiLevel);
     if (!sweeps.containsKey(id)) {
       exported.setWaived(waivers.count(Ids.batchOf(id)));
     } else {

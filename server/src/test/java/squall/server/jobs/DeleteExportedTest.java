@@ -13,6 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import squall.api.ActRequest;
 import squall.api.Exported;
+import squall.api.Release;
 import squall.api.Verb;
 
 /** A delete that goes by an export takes no rerun or waiver that came after it. */
@@ -26,7 +27,7 @@ class DeleteExportedTest {
     String sweep = desk.submit(array("1-" + size));
     desk.run(index -> index <= 12 ? 1 : 0);
     List<String> members = new ArrayList<>(List.of(sweep));
-    Exported.Builder export = Exported.newBuilder();
+    Exported.Builder export = Exported.newBuilder().setApiLevel(Release.API_LEVEL);
 
     for (int step = 1; step <= 10; step++) {
       ActRequest.Builder outdated = delete(sweep, export);
@@ -50,11 +51,22 @@ class DeleteExportedTest {
     List<String> ids = desk.submit(Desk.jobs(3, "q"));
     desk.run(_ -> 1);
     desk.waive(id(ids.getLast()), "known");
-    Exported.Builder export = Exported.newBuilder();
+    Exported.Builder export = Exported.newBuilder().setApiLevel(Release.API_LEVEL);
 
     assertRefused(409, () -> desk.act(delete(ids.getFirst(), export).addAllAlongWith(ids)));
     assertThat(desk.act(delete(ids.getFirst(), export.setWaived(1)).addAllAlongWith(ids)))
         .isEqualTo(3);
+  }
+
+  @Test
+  void anOlderCommandDeletesNothingByItsOwnExport() {
+    String sweep = desk.submit(array("1"));
+    desk.run(_ -> 0);
+
+    assertRefused(409, () -> desk.act(delete(sweep, Exported.newBuilder())))
+        .contains("older than the servers", "Upgrade the command");
+    assertThat(desk.act(delete(sweep, Exported.newBuilder().setApiLevel(Release.API_LEVEL))))
+        .isOne();
   }
 
   private static ActRequest.Builder delete(String id, Exported.Builder export) {

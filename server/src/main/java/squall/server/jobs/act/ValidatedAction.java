@@ -16,6 +16,7 @@ import squall.api.Action;
 import squall.api.Exported;
 import squall.api.JobSpec;
 import squall.api.Limits;
+import squall.api.Release;
 import squall.api.Selector;
 import squall.api.Token;
 import squall.api.Verb;
@@ -24,6 +25,7 @@ import squall.core.model.BatchIds;
 import squall.core.model.JobId;
 import squall.core.proto.Act;
 import squall.core.proto.Order;
+import squall.server.call.Refusal;
 import squall.server.jobs.find.Target;
 import squall.server.jobs.follow.Following;
 import squall.server.jobs.input.Checks;
@@ -182,6 +184,11 @@ record ValidatedAction(
       throw INVALID.because("`exported` is only for VERB_DELETE of a job or a sweep.");
     }
     Exported exported = request.getExported();
+    if (exported.getApiLevel() < Release.API_LEVEL) {
+      throw Refusal.Kind.CONFLICT.because(
+          "This export is by a command older than the servers, which left out the fields that it"
+              + " did not know, so nothing was deleted. Upgrade the command, and export again.");
+    }
     Checks.atMost("IDs in `reruns`", exported.getRerunsCount(), Limits.JOBS_IN_SUBMISSION);
     Set<Long> sweeps = new LinkedHashSet<>(List.of(target.batch()));
     for (String id : exported.getRerunsList()) {
