@@ -37,6 +37,7 @@ class Rent:
     # The machines at the last save, and the time for which nobody has counted them since.
     left_running: int = 0
     unwatched_s: float = 0
+    unwatched_until_s: float | None = None
 
     def most(self) -> int:
         return max(self.machines, self.ordered)
@@ -62,10 +63,18 @@ class Budget:
             is_priced
         )
 
+    def begin(self, now_s: float) -> None:
+        """Machines that were left running go on being unwatched, until their cloud lists them."""
+        for rent in self.rents.values():
+            rent.unwatched_until_s = now_s
+
     def count(self, group: str, now_s: float, machines: int | None) -> None:
         """With None, the last number stands."""
         rent = self.rents[group]
         before = rent.machines
+        if rent.unwatched_s and rent.unwatched_until_s is not None:
+            rent.unwatched_s += now_s - rent.unwatched_until_s
+        rent.unwatched_until_s = now_s
         if machines is not None:
             rent.machines = machines
             self._charge(rent, min(rent.left_running, machines) * rent.unwatched_s)

@@ -31,6 +31,7 @@ class Scaler:
         self._settings = settings
         self._budget = budget
         self._clock = clock
+        budget.begin(clock.monotonic())
         specs = [cloud.spec for cloud in clouds]
         self._groups = []
         for cloud in clouds:

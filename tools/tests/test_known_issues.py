@@ -12,6 +12,7 @@ ITEM = re.compile(r"^- .*", re.MULTILINE)
 LINK = re.compile(r'\]\((\S+) "(\w+)"\)')
 MARKS = {
     "*/src/test/java/**/*.java": re.compile(r'@Tag\("known-issue"\).*?void (\w+)', re.DOTALL),
+    "clients/python/tests/test_*.py": re.compile(r"@known_issue\(.*?def (\w+)", re.DOTALL),
     "faults/test_*.py": re.compile(r"@KnownIssue\(.*?def (\w+)", re.DOTALL),
 }
 

@@ -14,6 +14,7 @@ from autoscaler.cluster import BEGAN, FAILING, UNSTARTED
 from autoscaler.count_file import default_file, sole_use
 from autoscaler.scaler import Scaler
 from autoscaler.steps import FIRST_STEP, MOST_UNPROVEN
+from known_issues import known_issue
 from pretend_cloud import SLOTS, Sweep, World
 
 HOUR = 3600
@@ -317,3 +318,51 @@ class PeersTest(QuietTest):
                 self.run_all(world, [world.scaler(), *[first] * runs_on], 600)
             self.assertEqual(any("also resizes spot" in it for it in log.output), runs_on)
             self.assertEqual(world.rented, 5)
+
+
+class TroubledCloudsTest(QuietTest):
+    @known_issue("takes jobs again")
+    def test_a_fallback_that_was_given_back_takes_jobs_when_spot_goes_again(self) -> None:
+        spot, sure = with_fallback(Sweep(2 * SLOTS, can_save=False), stock=0)
+        sure.spec = replace(sure.spec, max_machines=2)
+        scaler = spot.scaler()
+        spot.run(scaler, 3 * BOOT_TIME)
+        restock(spot)
+        while not any(it.is_draining for it in sure.machines.values()):
+            spot.run(scaler, 1)
+
+        spot.stock = 0
+        spot.reclaim(len(spot.machines))
+        spot.sweeps.append(Sweep(100 * SLOTS))
+        spot.run(scaler, 3 * BOOT_TIME)
+
+        self.assertFalse(any(it.is_draining for it in sure.machines.values()), "takes jobs again")
+
+    @known_issue("the fallback waits")
+    def test_a_cloud_that_hangs_holds_up_no_fallback(self) -> None:
+        spot, sure = with_fallback(Sweep(2 * SLOTS))
+        spot.slower_calls_s = dict.fromkeys(("list", "size", "grow"), math.inf)
+        scaler = spot.scaler()
+        while not sure.size:
+            spot.run(scaler, 1)
+        self.assertLessEqual(spot.now_s, 2 * BOOT_TIME, "the fallback waits")
+
+    @known_issue("no fallback")
+    def test_a_fallback_is_rented_if_spot_machines_never_last(self) -> None:
+        spot, sure = with_fallback(Sweep(2 * SLOTS, progress=BEGAN, can_save=False))
+        scaler = spot.scaler()
+        while spot.now_s < HOUR:
+            spot.run(scaler, 2 * spot.boot_s)
+            spot.reclaim(len(spot.machines))
+            restock(spot)
+        self.assertGreater(sure.rented, 0, "no fallback")
+
+    @known_issue("replaced without end")
+    def test_a_group_of_a_slow_type_is_not_replaced_without_end(self) -> None:
+        world = World(sweeps=[Sweep(SLOTS)])
+        scaler = world.scaler(max_machines=1)
+        while world.now_s < 2 * HOUR:
+            world.run(scaler, 1)
+            for machine in world.machines.values():
+                machine.is_slow = True
+        self.assertLessEqual(world.rented, 8, "replaced without end")

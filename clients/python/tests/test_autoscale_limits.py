@@ -34,6 +34,18 @@ class LimitsTest(unittest.TestCase):
             self.assertEqual(world.size, 0)
             self.assertLessEqual(world.hours, 2, (verb, from_s))
 
+    def test_nor_does_a_restart_while_the_cloud_does_not_answer(self) -> None:
+        with tempfile.TemporaryDirectory() as folder:
+            file = Path(folder, "hours")
+            world = busy_world(10)
+            world.run(world.scaler(max_machines=10, budget=world.budget(5, file)), 60)
+            scaler = world.scaler(budget=world.budget(5, file))
+            world.slower_calls_s["list"] = math.inf
+            world.run(scaler, 600)
+            world.slower_calls_s.clear()
+            scaler.run()
+        self.assertTrue(4.8 < world.hours <= 5, world.hours)
+
     def test_nor_does_it_end_a_budget_that_has_room(self) -> None:
         world = busy_world(10)
         world.hangs = ("list", 60)
