@@ -70,7 +70,7 @@ class S3:
             "MINIO_BROWSER": "off",
         }
         options = (f"--address=127.0.0.1:{_MINIO_PORT}", f"--certs-dir={host.new_folder('certs')}")
-        host.spawn("minio", "server", *options, data, env=settings, name="minio")
+        self.minio = host.spawn("minio", "server", *options, data, env=settings, name="minio")
         self.forbidden: set[str] = set()
         s3 = self
 

@@ -68,10 +68,10 @@ class ByHandTest(FaultTest):
     @KnownIssue("update-of-a-queue-misses-jobs", "in silence")
     def test_an_update_of_a_queue_does_not_pass_over_a_full_sweep_in_silence(self) -> None:
         sweep = self.sweep("1-1500", queue="nightly")
-        for index in range(1, 1_100):
+        for index in range(1, 1_500):
             request = {
                 "selector": {"id": f"{sweep}:{index}"},
-                "changes": {"retries": index % 2 + 1},
+                "changes": {"timeoutMs": index * 1_000},
             }
             self.one.settle("/v1/actions", {"verb": "VERB_UPDATE", **request})
 
@@ -133,6 +133,7 @@ class OnAWorkerTest(WorkerTest):
 
         # The command ends after the order, and before its worker can hear of that.
         worker.send(signal.SIGSTOP)
+        time.sleep(2)  # A renewal that is under way is answered before the order.
         self.one.ok("/v1/actions", {"verb": "VERB_FAIL", "selector": {"id": job}, "reason": "No"})
         server.send(signal.SIGSTOP)
         (self.host.folder / "go").touch()

@@ -1,7 +1,9 @@
 """Every kind of request that Squall makes, at a store that is as strict as Amazon's."""
 
 import random
+import signal
 import sys
+import time
 
 from driver.processes import PROJECT
 from driver.waiting import until
@@ -9,6 +11,7 @@ from driver.waiting import until
 from faults.case import FaultTest
 from faults.cluster import Cluster
 from faults.s3 import KEYS, S3
+from faults.verdicts import KnownIssue
 
 FROM_PYTHON = """
 import sys, squall
@@ -52,6 +55,20 @@ class StrictStoreTest(FaultTest):
 
         until(lambda: any("delete" in it[1] for it in self.s3.requests), 120, "files are deleted")
         self.assertEqual(["PUT AccessDenied"], self.s3.refused())
+
+    @KnownIssue("fail-takes-a-job-that-has-passed", "is left alone")
+    def test_fail_leaves_a_job_that_has_passed_and_is_storing_its_files(self) -> None:
+        script = self.host.script('touch "$T/began"; await go; echo 1 > out')
+        job = self.one.submitted("--output=out", "--", *script)
+        until((self.host.folder / "began").exists, 60, "the job starts")
+        self.s3.minio.send(signal.SIGSTOP)
+        earlier = len(self.s3.requests)
+        (self.host.folder / "go").touch()
+        until(lambda: self.s3.requests[earlier:], 60, "it asks the store")
+        time.sleep(10)  # For a renewal, which could tell the servers that the command has ended.
+
+        order = {"verb": "VERB_FAIL", "selector": {"id": job}, "reason": "It seems stuck"}
+        self.assertNotIn("changed", list(self.one.ok("/v1/actions", order)), "it is left alone")
 
     def test_a_machine_that_the_store_forbids_hands_its_job_back_until_it_is_let_in(self) -> None:
         self.assert_that_it_hands_back({"GET", "PUT"})

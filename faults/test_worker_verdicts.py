@@ -7,6 +7,7 @@ from pathlib import Path
 from driver.waiting import until
 
 from faults.cluster import Json
+from faults.verdicts import KnownIssue
 from faults.workers import IN_A_CONTAINER, WorkerTest
 
 PYTHON = "/usr/bin/python3"
@@ -144,6 +145,18 @@ class StorageTest(WorkerTest):
             for part in folder.glob("*.part"):
                 part.unlink()
         self.assertIn("is full", self.output(job, "failed"))
+
+    @KnownIssue("job-that-reserves-the-disk-never-ends", "gets no verdict")
+    def test_so_does_one_whose_reserved_space_nobody_frees(self) -> None:
+        job = self.script(f"""
+            for i in $(seq 999); do fallocate -l 64K {self.small_tmp()}/$i.part || exit; done""")
+
+        def is_settled() -> bool:
+            view = self.one.job(job)
+            return "result" in view or len(view.get("attempts", [])) > 6
+
+        until(is_settled, 180, "it ends, or is tried seven times")
+        self.assertEqual("failed", self.one.state(job), "it gets no verdict")
 
     def test_a_job_under_which_another_program_filled_the_disk_waits_for_room(self) -> None:
         folder = self.small_tmp()
