@@ -147,6 +147,7 @@ A file describes the code of its own time, and its figures are of the commits th
 - [A rerun stands only for the same test, and doubt in a table stops it](gates.md)
 - [One verdict, however it is asked for](one-verdict.md)
 - [Jobs that start at most once](at-most-once.md)
+- [Snakemake's attempts are fenced on the shared disk](snakemake-fence.md)
 - [Wrong passes that begin at submission](wrong-passes-at-submission.md)
 - [Files are checked by their bytes](check-bytes.md)
 - [The user chooses which variables travel](chosen-variables.md)

@@ -10,7 +10,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from . import _outages, _variables
+from . import _fence, _outages, _variables
 from .client import Client
 from .errors import NotFoundError, OverloadedError, UnavailableError
 from .replies import State
@@ -19,8 +19,12 @@ from .requests import File, JobSpec
 # Snakemake kills a command that cancels after 2 s.
 _CANCEL_WAIT_S = 1
 _CANCELS_AT_ONCE = 16
+_LONGEST_OUTAGE_S = 24 * 3600
 _VARIABLES_FILE = "variables.sh"
-_START = f'. "$SQUALL_JOB_DIR/{_VARIABLES_FILE}" && exec "$SQUALL_JOB_DIR/job.sh"'
+_START = (
+    f'. "$SQUALL_JOB_DIR/{_VARIABLES_FILE}" && exec python3 -IS "$SQUALL_JOB_DIR/fence.py"'
+    ' "$SQUALL_JOB_DIR/job.sh" "$SQUALL_JOB_DIR/claim.json"'
+)
 _OTHER_WAYS = "Name them with --envvars NAME, or with SBATCH_EXPORT=NAME,NAME."
 
 
@@ -49,6 +53,8 @@ def _submit(client: Client, script: Path) -> str:
     files = [
         File("job.sh", text, executable=True, as_is=True),
         File(_VARIABLES_FILE, variables, inherited=True),
+        File("fence.py", Path(_fence.__file__).read_bytes(), as_is=True),
+        File("claim.json", _fence.claim(properties.get("output", [])), as_is=True),
     ]
     if _is_first_step(script):
         _variables.warn_of(choice, job.queue)
@@ -58,7 +64,7 @@ def _submit(client: Client, script: Path) -> str:
             return client.submit(job, key=key, files=files)
         except KeyboardInterrupt:
             # Snakemake will never hear of this job, and only a repeat tells its ID.
-            _detach(lambda: client.cancel(client.submit(job, key=key, files=files)), wait_s=0)
+            _detach(lambda it: it.cancel(it.submit(job, key=key, files=files)), wait_s=0)
             raise
 
     # Snakemake would answer a failure with a second job, beside one that may have been saved.
@@ -81,19 +87,18 @@ def _cancel(client: Client, job_ids: list[str]) -> None:
 
     # The oldest, which come first, have mostly ended.
     with ThreadPoolExecutor(_CANCELS_AT_ONCE) as threads:
-        cancels = [threads.submit(cancel, job_id) for job_id in reversed(job_ids)]
-    for each in cancels:
-        each.result()
+        list(threads.map(cancel, reversed(job_ids)))
 
 
-def _detach(work: Callable[[], object], wait_s: float) -> None:
-    """Does the work in a process that outlives this one, and waits for it a while."""
+def _detach(work: Callable[[Client], object], wait_s: float) -> None:
+    """Does the work in a process that outlives this one and an outage, and waits for it a while."""
     ended, alive = os.pipe()
     if os.fork() == 0:
         try:
             os.setsid()
             os.dup2(sys.stderr.fileno(), sys.stdout.fileno())
-            work()
+            with Client(give_up_after_s=_LONGEST_OUTAGE_S) as client:
+                work(client)
         except BaseException as error:
             print(f"squall: jobs may run on: {error}", file=sys.stderr, flush=True)
         finally:
@@ -122,7 +127,7 @@ def _main() -> None:
             case ["status", job_id]:
                 print(_status(client, job_id))
             case ["cancel", *job_ids]:
-                _detach(lambda: _cancel(client, job_ids), _CANCEL_WAIT_S)
+                _detach(lambda it: _cancel(it, job_ids), _CANCEL_WAIT_S)
             case _:
                 sys.exit(__doc__)
 
