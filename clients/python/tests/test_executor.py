@@ -269,6 +269,33 @@ if __name__ == "__main__":
         show("./board.sh", env={})
 """
 
+READS_DATA = """
+import pathlib, random, subprocess, sys, squall
+
+HERE = pathlib.Path(__file__).parent
+sys.path.insert(0, str(HERE))
+
+def seen():
+    import suite
+    folder = pathlib.Path(suite.__file__).parent
+    vectors = [it.read_text() for it in folder.glob("vectors/*.json")]
+    beside = [it.name for it in HERE.glob("*.csv")]
+    return vectors, beside, subprocess.call(folder / "tool"), (folder / ".env").exists()
+
+if __name__ == "__main__":
+    (HERE / "suite/vectors").mkdir(parents=True)
+    for name in "suite/__init__.py", "suite/.env", "boards.csv":
+        (HERE / name).touch()
+    (HERE / "suite/vectors/cold.json").write_text("broken")
+    (HERE / "suite/vectors/loop").symlink_to("..")
+    (HERE / "suite/tool").write_text("#!/bin/sh\\nexit 4")
+    (HERE / "suite/tool").chmod(0o755)
+    (HERE / "suite/image.bin").write_bytes(random.Random(1).randbytes(int(sys.argv[1])))
+    import suite
+    with squall.Executor() as pool:
+        print(pool.submit(seen).result())
+"""
+
 LICENCE = "lic-7f3a9c1e55d2\n"
 
 
@@ -387,6 +414,14 @@ class ExecutorTest(unittest.TestCase):
     def test_each_executor_ships_the_rest_of_a_package_as_it_finds_it(self) -> None:
         done = self.run_script(CHECKOUTS)
         self.assertEqual("stable\ncandidate\n", done.stdout, done.stderr)
+
+    def test_a_call_finds_the_files_beside_its_code(self) -> None:
+        done = self.run_script(READS_DATA, "10")
+        self.assertEqual("(['broken'], ['boards.csv'], 4, False)\n", done.stdout, done.stderr)
+
+    def test_a_package_with_too_much_data_is_refused_by_its_largest_files(self) -> None:
+        done = self.run_script(READS_DATA, "2000000")
+        self.assertIn("The largest are suite/image.bin,", done.stderr)
 
     def test_calls_that_are_unsent_at_the_programs_end_still_run(self) -> None:
         with tempfile.TemporaryDirectory() as folder:

@@ -8,7 +8,9 @@ import os
 import pickle
 import sys
 import traceback
-import zipimport
+import zipfile
+from collections.abc import Sequence
+from importlib.machinery import ModuleSpec, PathFinder
 from types import ModuleType
 
 PROTOCOL = 5
@@ -32,6 +34,38 @@ class Unpickler(pickle.Unpickler):
 
     def find_class(self, module: str, name: str) -> object:
         return super().find_class(self._ours if module == self._theirs else module, name)
+
+
+class _ShippedFinder:
+    """Finds the shipped code, whatever the script puts first in sys.path.
+
+    The files beside a module that is in no package are not shipped. So where the worker has that
+    module's own folder, its __file__ leads there.
+    """
+
+    def __init__(self, folder: str, homes: dict[str, str]) -> None:
+        self._folder, self._homes = folder, homes
+
+    def find_spec(
+        self, name: str, path: Sequence[str] | None, _target: object = None, /
+    ) -> ModuleSpec | None:
+        if path is not None and name not in self._homes:
+            return None
+        spec = PathFinder.find_spec(name, [os.path.join(self._folder, *name.split(".")[:-1])])
+        if spec is None or spec.origin is None:
+            return None
+        if os.path.exists(self._homes.get(name, "")):
+            spec.origin = self._homes[name]
+        return spec
+
+
+def _unpack(archive: zipfile.ZipFile, homes: dict[str, str]) -> None:
+    """No glob looks into an archive. It goes beside the job's folder, where outputs are sought."""
+    folder = os.path.join(os.path.dirname(os.environ["SQUALL_RESULT"]), "squall-code")
+    for entry in archive.infolist():
+        os.chmod(archive.extract(entry, folder), entry.external_attr >> 16)
+    sys.path[sys.path.index(sys.argv[0])] = folder
+    sys.meta_path.insert(sys.meta_path.index(PathFinder), _ShippedFinder(folder, homes))
 
 
 def _stand_in_for(script: str) -> ModuleType:
@@ -112,7 +146,9 @@ def _inherit_variables() -> None:
 def _main() -> int:
     main, store, inline = sys.argv[1:]
     _inherit_variables()
-    context = json.loads(zipimport.zipimporter(sys.argv[0]).get_data(CONTEXT_FILE))
+    with zipfile.ZipFile(sys.argv[0]) as archive:
+        context = json.loads(archive.read(CONTEXT_FILE))
+        _unpack(archive, context["homes"])
     # Now, since a call may take them out of its environment.
     secrets = {name: os.environ.get(name, "").strip() for name in context["secrets"]}
     sys.argv[:] = context["argv"]

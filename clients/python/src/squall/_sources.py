@@ -7,7 +7,7 @@ import sys
 import sysconfig
 import threading
 import zipfile
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from importlib.machinery import ModuleSpec, PathFinder, SourceFileLoader
 from pathlib import Path
 from types import ModuleType
@@ -20,6 +20,9 @@ _SCRIPT = "__squall_main__"
 _AS_LOADED = "_squall_source"
 _STDLIB = sysconfig.get_path("stdlib") + os.sep
 _INSTALLED = {"site-packages", "dist-packages"}
+_MOST_ZIPPED_BYTES = 1 << 20
+# No more than this is read, to find out that it is too much.
+_MOST_BYTES = 64 << 20
 
 
 def main_name() -> str:
@@ -34,6 +37,11 @@ class _Module(NamedTuple):
 
     file: Path
     source: bytes
+
+
+class _Entry(NamedTuple):
+    data: bytes
+    is_executable: bool = False
 
 
 # The code that this process runs, by module. A file is read once for each time that it is imported.
@@ -69,8 +77,9 @@ class Program:
         self._lock = threading.Lock()
         self._modules_seen = 0
         self._modules: dict[str, _Module] = {}
-        self._parts: dict[str, dict[str, bytes]] = {}
-        self._files: dict[str, bytes] = {}
+        self._parts: dict[str, dict[str, _Entry]] = {}
+        self._files: dict[str, _Entry] = {}
+        self._homes: dict[str, str] = {}
         self._state: object = None
         self._packed = Packed(b"", b"")
 
@@ -79,11 +88,12 @@ class Program:
         with self._lock:
             state = (list(sys.argv), dict(os.environ))
             if self._read_new() or state != self._state:
-                context = {"argv": sys.argv, "secrets": self._secrets}
+                context = {"argv": sys.argv, "secrets": self._secrets, "homes": self._homes}
                 runner = {
                     "__main__.py": self._files[f"{__package__}/_call_runner.py"],
-                    _call_runner.CONTEXT_FILE: json.dumps(context).encode(),
+                    _call_runner.CONTEXT_FILE: _Entry(json.dumps(context).encode()),
                 }
+                self._state = None  # So that a refusal is repeated.
                 packed = Packed(_zipped(self._files | runner), _for_runner(self._inherited()))
                 self._packed = self._packed if packed == self._packed else packed
                 self._state = state
@@ -96,20 +106,24 @@ class Program:
             return False
         loaded = sys.modules.copy()
         modules = {name: own for name, it in loaded.items() if (own := _own(name, it))}
-        files: dict[str, bytes] = {}
+        files: dict[str, _Entry] = {}
+        homes: dict[str, str] = {}
         for name, module in modules.items():
             if module.file.name == "__init__.py":
                 if self._modules.get(name) is not module:
                     self._parts[name] = _parts(name, module.file.parent)
                 files |= self._parts[name]
         for name, module in modules.items():
-            place = (main_name() if name == "__main__" else name).replace(".", "/")
+            known_as = main_name() if name == "__main__" else name
             ending = "/__init__.py" if module.file.name == "__init__.py" else ".py"
-            files[place + ending] = module.source
+            place = known_as.replace(".", "/") + ending
+            if place not in files:
+                homes[known_as] = str(module.file.absolute())
+            files[place] = files.get(place, _Entry(b""))._replace(data=module.source)
         self._modules, self._modules_seen = modules, len(loaded)
-        if files == self._files:
+        if (files, homes) == (self._files, self._homes):
             return False
-        self._files = files
+        self._files, self._homes = files, homes
         return True
 
 
@@ -143,13 +157,35 @@ def _is_own(name: str, file: Path) -> bool:
     return file.suffix == ".py" and is_shipped and file.is_file()
 
 
-def _parts(package: str, folder: Path) -> dict[str, bytes]:
-    """A call may import parts of its package that the program has not."""
+def _parts(package: str, folder: Path) -> dict[str, _Entry]:
+    """A call may use modules and data of its package that the program has not."""
     place = package.replace(".", "/")
-    return {
-        f"{place}/{part.relative_to(folder).as_posix()}": part.read_bytes()
-        for part in folder.rglob("*.py")
-    }
+    files = {f"{place}/{it.relative_to(folder).as_posix()}": it for it in _files_in(folder, ())}
+    sizes = {name: file.stat().st_size for name, file in files.items()}
+    if sum(sizes.values()) > _MOST_BYTES:
+        raise _too_large(sizes)
+    return {name: _Entry(it.read_bytes(), os.access(it, os.X_OK)) for name, it in files.items()}
+
+
+def _files_in(folder: Path, above: tuple[Path, ...]) -> Iterator[Path]:
+    """Not hidden ones, such as .git and .env. It follows links, except in a circle."""
+    if folder.resolve() not in above:
+        for entry in folder.iterdir():
+            if entry.name.startswith(".") or entry.name == "__pycache__":
+                continue
+            if entry.is_dir():
+                yield from _files_in(entry, (*above, folder.resolve()))
+            elif entry.is_file():
+                yield entry
+
+
+def _too_large(sizes: Mapping[str, int]) -> ValueError:
+    largest = sorted(sizes, key=sizes.__getitem__, reverse=True)[:3]
+    return ValueError(
+        "This program's modules and its packages' files are over 1 MiB zipped. The largest are"
+        f" {', '.join(largest)}. Move data out of the package and give it as inputs=, or install"
+        " the package here and on the workers."
+    )
 
 
 def _spec(module: object) -> object:
@@ -166,14 +202,15 @@ def _globals(module: object) -> dict[str, Any]:
     )
 
 
-def _zipped(contents: dict[str, bytes]) -> bytes:
+def _zipped(contents: dict[str, _Entry]) -> bytes:
     archive = io.BytesIO()
     with zipfile.ZipFile(archive, "w") as files:
-        # A package with no __init__.py is found only by its folder's entry.
-        for folder in sorted({it for name in contents for it in Path(name).parents[:-1]}):
-            files.writestr(zipfile.ZipInfo(f"{folder.as_posix()}/"), b"")
-        for name, data in sorted(contents.items()):
-            files.writestr(zipfile.ZipInfo(name), data, zipfile.ZIP_DEFLATED)
+        for name, entry in sorted(contents.items()):
+            header = zipfile.ZipInfo(name)
+            header.external_attr = (0o755 if entry.is_executable else 0o644) << 16
+            files.writestr(header, entry.data, zipfile.ZIP_DEFLATED)
+    if archive.tell() > _MOST_ZIPPED_BYTES:
+        raise _too_large({it.filename: it.compress_size for it in files.infolist()})
     return archive.getvalue()
 
 
