@@ -14,7 +14,11 @@ Script = Callable[[str, Json], tuple[int, Json]]
 
 @contextlib.contextmanager
 def scripted(
-    script: Script, servers: str = "", avoid: bool = False, leaders: Callable[[], str] = str
+    script: Script,
+    servers: str = "",
+    avoid: bool = False,
+    leaders: Callable[[], str] = str,
+    on_get: tuple[int, Json] | None = None,
 ) -> Iterator[str]:
     """Yields its URL. It keeps connections open and tells of `servers`, as a real one does."""
 
@@ -23,7 +27,7 @@ def scripted(
         disable_nagle_algorithm = True
 
         def do_GET(self) -> None:
-            self._answer(200, {})
+            self._answer(*on_get or (200, {}))
 
         def do_POST(self) -> None:
             request = json.loads(self.rfile.read(int(self.headers["Content-Length"])))

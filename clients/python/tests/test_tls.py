@@ -1,5 +1,6 @@
 """Which servers a client trusts."""
 
+import shutil
 import socket
 import unittest
 from contextlib import ExitStack
@@ -36,6 +37,18 @@ class TlsTest(unittest.TestCase):
             Client([url], cluster.token) as client,
         ):
             self.assertEqual(client.status(client.submit(JOB)).queued, 1)
+
+    def test_the_clusters_own_ca_file_holds_as_a_pin_does(self) -> None:
+        with tls_server() as cluster:
+            ca_file = shutil.copy(cluster.folder / "a" / "ca.pem", cluster.folder / "first.pem")
+            secret = cluster.token.split(".")[0]
+            with (
+                added_server(cluster, "node2.invalid") as url,
+                Client([url], secret, ca_file=ca_file) as client,
+            ):
+                self.assertTrue(client.submit(JOB))
+            with self.assertRaisesRegex(squall.DeniedError, "another cluster"):
+                Client(self.cluster.urls, self.secret, ca_file=ca_file).submit(JOB)
 
     def test_one_url_may_lead_to_servers_that_were_added_under_any_names(self) -> None:
         with tls_server() as cluster, added_server(cluster, "node2.invalid") as url:

@@ -12,7 +12,16 @@ from . import _keys, errors
 from ._json import Json
 from ._leaders import Leaders
 from ._position import Position
-from ._server import Attempt, NoAnswer, Outcome, Refusal, Request, Server, is_untrusted
+from ._server import (
+    Attempt,
+    NoAnswer,
+    Outcome,
+    Refusal,
+    Request,
+    Server,
+    is_untrusted,
+    refuses_token,
+)
 from ._settings import Settings
 from ._spares import Spares
 
@@ -28,8 +37,8 @@ _SPARE_CHECK_S = 0.02
 # Through a load balancer, with one server of three frozen, one call in 700 would need more.
 _MOST_OPEN_ATTEMPTS = 6
 
-# A token that another process has left may be old too.
-_MOST_RENEWALS = 3
+# Each attempt may be refused, and a token that another process has left may be old too.
+_MOST_RENEWALS = 8
 
 _LONGEST_USUAL_S = 0.3
 _TIMINGS_AVERAGED = 8
@@ -55,22 +64,11 @@ class Cluster:
         self.favourite = random.choice(self.servers)
         self.give_up_after_s = give_up_after_s
         self._usual_s = 0.0
-        self._settings = settings
+        self.settings = settings
 
     def call(self, request: Request) -> Json:
         if request.hurried and self.leaders.should_ask():
             request = replace(request, asks_for_leaders=True)
-        login = self._settings.login
-        renewals = 0
-        while login and renewals < _MOST_RENEWALS:
-            renewals += 1
-            call, token = _Call(self, request), login.token
-            try:
-                return call.answer()
-            except errors.DeniedError:
-                if not call.token_was_refused:
-                    raise
-            login.renew(token, self._settings.urls, self._settings.ca_file)
         return _Call(self, request).answer()
 
     def timed(self, took_s: float) -> None:
@@ -125,7 +123,8 @@ class _Call:
         self._failures = 0
         self._overload: Refusal | None = None
         self._may_be_saved = False
-        self.token_was_refused = False
+        self._renewals = 0
+        self._tokens: dict[Server, str] = {}
         # The only open attempt's server, and the silence that it is allowed, if that is short.
         self._early: tuple[Server, float] | None = None
 
@@ -133,7 +132,7 @@ class _Call:
         next_attempt_at = time.monotonic()
         give_up_at = next_attempt_at + self._cluster.give_up_after_s
         # A repeat with no time for its answer would turn a sure refusal into a doubt.
-        last_repeat_at = give_up_at - min(1.0, self._cluster.give_up_after_s / 3)
+        answer_s = min(1.0, self._cluster.give_up_after_s / 3)
         try:
             while True:
                 if next_attempt_at <= time.monotonic() and next_attempt_at <= give_up_at:
@@ -156,14 +155,34 @@ class _Call:
                     if self._request.hurried:
                         self._cluster.timed(took_s)
                     return outcome
+                try:
+                    if refuses_token(outcome) and self._renewed_at(server):
+                        next_attempt_at = time.monotonic()
+                        give_up_at = next_attempt_at + self._cluster.give_up_after_s
+                        continue
+                except errors.DeniedError as ended:
+                    outcome = Refusal(HTTPStatus.UNAUTHORIZED, str(ended), 0)
+                except errors.UnavailableError as error:
+                    failure = errors.UnavailableError(f"The login cannot be renewed now. {error}")
+                    outcome = NoAnswer(failure, sent=False)
                 if verdict := self._verdict_in(server, outcome):
                     return self._outlast(verdict)
                 next_attempt_at = time.monotonic() + self._wait_after_s(outcome)
-                if outcome is self._overload and next_attempt_at > last_repeat_at:
+                if outcome is self._overload and next_attempt_at > give_up_at - answer_s:
                     next_attempt_at = math.inf
         finally:
             for attempt in self._open.values():
                 attempt.abandon()
+
+    def _renewed_at(self, server: Server) -> bool:
+        """It has just refused the token, so it is there, and gets the call's next attempt too."""
+        login = self._cluster.settings.login
+        if login is None or self._renewals == _MOST_RENEWALS:
+            return False
+        login.renew(self._tokens[server], server.sign_in)
+        self._renewals += 1
+        self._free.insert(0, server)
+        return True
 
     def _attempt_if_due(self) -> float:
         """Returns when to ask again."""
@@ -186,6 +205,7 @@ class _Call:
             if server is self._leader:
                 wait_s = max(wait_s, self._cluster.patience_at_leader_s())
             self._early = (server, wait_s)
+        self._tokens[server] = self._cluster.settings.latest_secret()
         self._open[server] = Attempt(server, self._request, self._outcomes)
         return time.monotonic() + wait_s
 
@@ -209,7 +229,6 @@ class _Call:
             if failure.status == HTTPStatus.TOO_MANY_REQUESTS:
                 self._overload = failure
                 return None
-            self.token_was_refused |= failure.status == HTTPStatus.UNAUTHORIZED
             verdict = _FINAL.get(failure.status, errors.SquallError)(failure.message)
             is_post = self._request.body is not None
             if _keys.holds_for_every_attempt(self._request.path, is_post):

@@ -1,20 +1,17 @@
 """The logins that `squall login` stores, which this client uses and renews as the command does."""
 
-import http.client
 import json
 import os
 import tempfile
 import threading
+from collections.abc import Callable
 from http import HTTPStatus
 from pathlib import Path
-from urllib.parse import urlsplit
 
-from . import _forks, _tls
+from . import _forks
 from .errors import DeniedError, UnavailableError
 
-# Longer than a server waits for its provider.
-_ANSWER_S = 40
-_CONNECT_S = 5
+_Post = Callable[[dict[str, str]], tuple[int, dict[str, str]]]
 
 
 class _Turns:
@@ -44,7 +41,7 @@ class Login:
         certificates = file.with_suffix(".pem")
         self.ca_file = str(certificates) if certificates.exists() else None
 
-    def renew(self, refused: str, urls: list[str], ca_file: str | None) -> None:
+    def renew(self, refused: str, post: _Post) -> None:
         """Processes take turns, since a provider may let a ticket be used only once."""
         # Windows has no such module, and no `squall login` either.
         import fcntl
@@ -56,37 +53,28 @@ class Login:
                 if fields is None or _owner(fields["name"]) != _owner(self._name):
                     raise self._ended("It was logged out.")
                 if fields["token"] == refused:
-                    fields |= self._fetch(fields, urls, ca_file)
+                    fields |= self._fetch(fields, post)
                     self._write(fields)
                 self.token = fields["token"]
         except OSError as error:
             raise self._ended(f"A file cannot be used: {error}.") from None
 
-    def _fetch(
-        self, fields: dict[str, str], urls: list[str], ca_file: str | None
-    ) -> dict[str, str]:
+    def _fetch(self, fields: dict[str, str], post: _Post) -> dict[str, str]:
         if fields.get("ticket"):
             proof = {"ticket": fields["ticket"]}
         elif fields.get("idTokenFile"):
             proof = {"idToken": Path(fields["idTokenFile"]).read_text().strip()}
         else:
             raise self._ended("The provider offers no renewal.")
-        failures = []
-        for url in urls:
-            try:
-                status, reply = _post(url, proof, ca_file)
-            except (OSError, http.client.HTTPException, ValueError) as error:
-                failures.append(f"  {url}: {error}")
-                continue
-            if status == HTTPStatus.OK:
-                if _owner(reply.get("name", "")) != _owner(self._name):
-                    raise self._ended("Its renewal is for somebody else.")
-                return {name: str(value) for name, value in reply.items()}
-            message = reply.get("message", f"HTTP {status}")
-            if status < HTTPStatus.TOO_MANY_REQUESTS:
-                raise self._ended(message)
-            failures.append(f"  {url}: {message}")
-        raise UnavailableError("No server can sign you in now.\n" + "\n".join(failures))
+        status, reply = post(proof)
+        if status == HTTPStatus.OK:
+            if _owner(reply.get("name", "")) != _owner(self._name):
+                raise self._ended("Its renewal is for somebody else.")
+            return {name: str(value) for name, value in reply.items()}
+        message = reply.get("message", f"HTTP {status}")
+        if status < HTTPStatus.TOO_MANY_REQUESTS:
+            raise self._ended(message)
+        raise UnavailableError(message)
 
     def _write(self, fields: dict[str, str]) -> None:
         # A temporary file is its owner's alone.
@@ -129,23 +117,3 @@ def _read(file: Path) -> dict[str, str] | None:
 def _owner(name: str) -> str:
     """A person can change the label before the colon."""
     return name.partition(":")[2]
-
-
-def _post(url: str, body: dict[str, str], ca_file: str | None) -> tuple[int, dict[str, str]]:
-    parts = urlsplit(url)
-    connection = (
-        http.client.HTTPSConnection(
-            parts.netloc, timeout=_CONNECT_S, context=_tls.trusting(ca_file)
-        )
-        if parts.scheme == "https"
-        else http.client.HTTPConnection(parts.netloc, timeout=_CONNECT_S)
-    )
-    try:
-        connection.request(
-            "POST", "/v1/login", json.dumps(body), {"Content-Type": "application/json"}
-        )
-        connection.sock.settimeout(_ANSWER_S)
-        response = connection.getresponse()
-        return response.status, json.loads(response.read())
-    finally:
-        connection.close()

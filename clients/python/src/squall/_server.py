@@ -19,9 +19,13 @@ from . import _forks, _tls
 from ._json import Json
 from ._position import Position
 from ._settings import Settings
+from .errors import UnavailableError
 
 _CONNECT_S = 5
 _IDLE_CONNECTIONS = 16
+
+# Longer than a server waits for its provider.
+_LOGIN_S = 40
 
 # The silence that suggests that a server is gone: before a first answer, which takes a handshake;
 # while it is in use, where a client would meet all its pauses; and if it may have died unnoticed.
@@ -119,8 +123,8 @@ class Server:
         self.position = position
         self._host = parts.hostname
         self._address = (address or parts.hostname, parts.port or (443 if secure else 80))
-        self._pin = settings.pin
-        self._tls = _tls.trusting(settings.ca_file) if secure and not settings.pin else None
+        self._pin = settings.pin or (_tls.pin_in(settings.ca_file) if secure else None)
+        self._tls = _tls.trusting(settings.ca_file) if secure and not self._pin else None
         self._idle: deque[http.client.HTTPConnection] = deque()
         _forks.watch(self)
 
@@ -148,6 +152,18 @@ class Server:
                 idle.close()
             return idle
         return self._connect_pinned(self._pin) if self._pin else self._connect(self._tls)
+
+    def sign_in(self, proof: dict[str, str]) -> tuple[int, dict[str, str]]:
+        """A provider may let a ticket be used only once, so no copy of this call is sent."""
+        try:
+            with contextlib.closing(self.borrow()) as connection:
+                connection.sock.settimeout(_LOGIN_S)
+                headers = {"Content-Type": "application/json"}
+                connection.request("POST", "/v1/login", json.dumps(proof), headers)
+                response = connection.getresponse()
+                return response.status, json.loads(response.read())
+        except (OSError, http.client.HTTPException, ValueError) as error:
+            raise UnavailableError(str(error)) from error
 
     def _connect_pinned(self, pin: str) -> http.client.HTTPConnection:
         """Servers that joined later may each need another certificate of the CA."""
@@ -293,6 +309,10 @@ def _was_closed(idle: http.client.HTTPConnection) -> bool:
     with selectors.DefaultSelector() as selector:
         selector.register(idle.sock, selectors.EVENT_READ)
         return bool(selector.select(0))
+
+
+def refuses_token(outcome: Outcome) -> bool:
+    return isinstance(outcome, Refusal) and outcome.status == http.HTTPStatus.UNAUTHORIZED
 
 
 def is_untrusted(outcome: Outcome) -> bool:

@@ -9,7 +9,7 @@ from queue import SimpleQueue
 from urllib.parse import urlsplit
 
 from ._position import Position
-from ._server import GREETING, Attempt, Outcome, Server
+from ._server import GREETING, Attempt, Outcome, Server, refuses_token
 from ._settings import Settings
 
 _BETWEEN_SEARCHES_S = 1
@@ -23,7 +23,8 @@ class Spares:
     """The servers that the cluster lists, and each address of a given name that has several.
 
     They may lie behind NAT, so no call waits for one. They are greeted in the background, and calls
-    go only to those that have recognised the token. Any threads may share it.
+    go only to those that have recognised the token, or at which a login can be renewed. Any threads
+    may share it.
     """
 
     def __init__(self, settings: Settings, position: Position) -> None:
@@ -32,7 +33,9 @@ class Spares:
         self._found: dict[tuple[str, str | None], Server] = {}
         self._next_search_at = time.monotonic()
         self._listed = ""
-        self._ever_listed: list[str] = []
+        given = settings.urls
+        stored = settings.login.all_urls if settings.login else []
+        self._ever_listed = [url for url in stored if url not in given]
 
     def hear(self, listed: str) -> None:
         """Its server may be out of date, so earlier lists are kept too."""
@@ -79,19 +82,19 @@ class Spares:
                     _in_background(self._greet, url, address)
 
     def _ask_for_list(self, url: str) -> None:
-        self.hear(self._greeted(url).listed)
+        self.hear(self._greeted(url)[0].listed)
 
-    def _greeted(self, url: str, address: str | None = None) -> Server:
+    def _greeted(self, url: str, address: str | None = None) -> tuple[Server, Outcome]:
         server = Server(url, self._settings, self._position, address)
         outcomes: SimpleQueue[tuple[Server, Outcome]] = SimpleQueue()
         Attempt(server, GREETING, outcomes)
-        outcomes.get()
+        _, outcome = outcomes.get()
         server.close_idle()
-        return server
+        return server, outcome
 
     def _greet(self, url: str, address: str | None = None) -> None:
-        server = self._greeted(url, address)
-        if server.listed:
+        server, outcome = self._greeted(url, address)
+        if server.listed or (self._settings.login and refuses_token(outcome)):
             self._found[url, address] = self._found.pop((url, address), server)
         elif gone := self._found.pop((url, address), None):
             gone.close_idle()

@@ -7,6 +7,7 @@ import ssl
 import sys
 
 _MOST_KNOWN = 16
+_OWN_CA = "'commonName', 'Squall cluster "
 
 # By pin, and then by the CA's certificate. Each value is replaced whole, so threads need no lock.
 _KNOWN: dict[str, dict[bytes, ssl.SSLContext]] = {}
@@ -17,15 +18,25 @@ def trusting(ca_file: str | None) -> ssl.SSLContext:
     return ssl.create_default_context(cafile=ca_file)
 
 
+def pin_in(ca_file: str | None) -> str | None:
+    """A pin of the key of a cluster's own CA, if the file holds that alone."""
+    if ca_file is None:
+        return None
+    context = trusting(ca_file)
+    keys = {_key(it) for it in context.get_ca_certs(binary_form=True)}
+    is_own = all(_OWN_CA in str(it["subject"]) for it in context.get_ca_certs())
+    return _digest(keys.pop()) if is_own and len(keys) == 1 else None
+
+
 def known(pin: str) -> list[ssl.SSLContext]:
     """What `pinned` has returned, the newest first."""
     return list(_KNOWN.get(pin, {}).values())
 
 
 def pinned(pin: str, address: tuple[str, int], timeout_s: float) -> ssl.SSLContext:
-    """Trusts the servers of the one CA that a token pins, under any host name.
+    """Trusts the servers of the one CA that is pinned, under any host name.
 
-    The token holds only the CA's hash, so a first connection, on which nothing is sent, fetches the
+    A pin is only a hash, so a first connection, on which nothing is sent, fetches the CA's
     certificate. Anyone can show that one: the context returned checks what it really signed.
     """
     unverified = _without_host_names()
@@ -36,8 +47,7 @@ def pinned(pin: str, address: tuple[str, int], timeout_s: float) -> ssl.SSLConte
     ):
         chain = _chain(secured)
     for certificate in chain:
-        digest = hashlib.sha256(certificate).digest()
-        if base64.urlsafe_b64encode(digest).decode().rstrip("=") == pin:
+        if pin in (_digest(certificate), _digest(_key(certificate))):
             # The CA gets a new certificate, for the same key, when it must permit more hosts.
             newest = next(each for each in chain if _key(each) == _key(certificate))
             context = _without_host_names()
@@ -48,6 +58,10 @@ def pinned(pin: str, address: tuple[str, int], timeout_s: float) -> ssl.SSLConte
     raise ssl.SSLCertVerificationError(
         ssl.SSL_ERROR_SSL, "it belongs to another cluster than the token does"
     )
+
+
+def _digest(data: bytes) -> str:
+    return base64.urlsafe_b64encode(hashlib.sha256(data).digest()).decode().rstrip("=")
 
 
 def _key(certificate: bytes) -> bytes:
