@@ -32,6 +32,17 @@ Measured with the overlay, on one worker of 25 slots, with ext4, on two shared c
 | The disk that this took | 0.4 GiB | 0.4 GiB | 10.2 GiB |
 | 50 such jobs with 20,000 tiny files | 22 s; 27 s | 66 s; 74 s | 96 s |
 
+Measured again when the overlay was removed, on one worker of 4 slots and three cores of a crowded host, in two alternating runs. The input has 20,000 tiny files. The first two rows include the servers' own delays.
+
+| | Shared, with kept times | Overlay | Copies |
+|---|---|---|---|
+| From the submission to the first start | 2.2 s; 2.2 s | 4.1 s; 4.4 s | 2.5 s; 2.4 s |
+| From one start to the next, with a copy to reuse (median of 10) | 1.10 s; 1.10 s | 1.35 s; 1.27 s | 1.37 s; 1.37 s |
+| Until four jobs run at once, three of them on new copies | 0.1 s; 0.1 s | 2.9 s; 3.2 s | 5.6 s; 6.8 s |
+| The same with one file of 200 MiB, which is not cached yet | 2.1 s; 1.9 s | 2.0 s; 2.0 s | 2.3 s; 2.4 s |
+
+So dating such an input takes about 0.3 s at each start, and each slot's first copy about 2 s. A worker makes the copies of one input in turn, so that each sees whether the disk has room.
+
 ## How far apart
 
 At first all files were a microsecond apart. Plain `tar` keeps whole seconds, so after `tar -c . | tar -x` a stale build was as new as its source, and `make` passed.
