@@ -68,12 +68,13 @@ class ByHandTest(FaultTest):
     @KnownIssue("update-of-a-queue-misses-jobs", "in silence")
     def test_an_update_of_a_queue_does_not_pass_over_a_full_sweep_in_silence(self) -> None:
         sweep = self.sweep("1-1500", queue="nightly")
-        for index in range(1, 1_500):
-            request = {
-                "selector": {"id": f"{sweep}:{index}"},
-                "changes": {"timeoutMs": index * 1_000},
-            }
-            self.one.settle("/v1/actions", {"verb": "VERB_UPDATE", **request})
+
+        def update(index: int) -> int:
+            selector = {"id": sweep, "indexes": str(index)}
+            request = {"selector": selector, "changes": {"timeoutMs": 2 * HOUR_MS + index}}
+            return self.one.settle("/v1/actions", {"verb": "VERB_UPDATE", **request}).status
+
+        self.assertTrue(any(update(index) != 200 for index in range(1, 1_500)), "it fills up")
 
         done = self.one.squall("update", "--queue=nightly", "--timeout=1h", check=False)
 
