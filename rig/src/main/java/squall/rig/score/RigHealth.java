@@ -12,6 +12,9 @@ final class RigHealth {
   /** Half of what the tightest gate allows a call. */
   private static final long LATE_P99_MS = 50;
 
+  /** One such stall moves no percentile, but may keep its machines from renewing in time. */
+  private static final long LONGEST_STALL_MS = 5_000;
+
   private static final long CHECKER_LAG_MS = 5_000;
 
   private static final class Part {
@@ -81,6 +84,7 @@ final class RigHealth {
         });
     return new Report.Rig(
         Objects.requireNonNullElse(late.percentileMs(99), 0.0) <= LATE_P99_MS
+            && Objects.requireNonNullElse(late.percentileMs(100), 0.0) <= LONGEST_STALL_MS
             && checkerLagMs <= CHECKER_LAG_MS,
         late.inMs(),
         each.stream().mapToDouble(Report.Part::busiestThread).max().orElse(0),
