@@ -40,7 +40,8 @@ A file describes the code of its own time, and its figures are of the commits th
 ## Leases and checkpoints
 
 - [A lease clock that keeps time on slow servers](lease-clock.md)
-- [Dating a renewal](dated-renewals.md)
+- [Being slow cancels nothing, and all doubts about a lease share one budget](being-slow-cancels-nothing.md)
+- [Dating a renewal](dated-renewals.md). **Partly superseded** by the entry above
 - [Why the longest requeue was over a minute](late-orphans.md)
 - [Rare waits that the long simulation found](rare-waits.md)
 - [Leasing short jobs ahead](leasing-ahead.md)

@@ -18,6 +18,7 @@ import squall.core.model.EntryLayout;
 import squall.core.model.FlatCheckpoints;
 import squall.core.model.FlatLeases;
 import squall.core.model.Footprints;
+import squall.core.model.RenewalDelays;
 import squall.core.model.Shipment;
 import squall.core.model.Store;
 import squall.core.model.Upkeep;
@@ -137,7 +138,7 @@ public final class Partition {
     }
     List<Replies.Builder> replies = new ArrayList<>();
     entry.shipments().forEach(_ -> replies.add(Replies.newBuilder()));
-    forEach(entry, replies, (from, to) -> renew(from.renewals(), answering, to));
+    forEach(entry, replies, (from, to) -> renew(from, answering, to));
     forEach(entry, replies, (from, to) -> save(from, answering, to));
     forEach(entry, replies, (from, to) -> finish(from.commands(), answering, to));
     forEach(entry, replies, (from, to) -> obey(from.commands(), to));
@@ -208,14 +209,16 @@ public final class Partition {
     }
   }
 
-  private void renew(FlatLeases renewals, boolean answering, Replies.Builder replies) {
+  private void renew(Shipment shipment, boolean answering, Replies.Builder replies) {
+    FlatLeases renewals = shipment.renewals();
+    RenewalDelays delays = new RenewalDelays(shipment);
     int count = renewals.count();
     IntConsumer prefetch = prefetcher(renewals);
     for (int i = 0; i < count; i++) {
       prefetch.accept(i);
       long batch = renewals.batch(i);
       int index = renewals.index(i);
-      Started job = leases.renew(batch, index, renewals.epoch(i));
+      Started job = leases.renew(batch, index, renewals.epoch(i), delays.msAt(i));
       if (job != null && answering && job.hasNews()) {
         addNews(job, i, replies);
       } else if (job == null && answering) {

@@ -43,6 +43,13 @@ public interface Cluster {
   void propose(
       int partition, ByteString command, long timeoutMs, Executor on, Consumer<Answer> callback);
 
+  /**
+   * The same, but its time limit ends only a command that has found no leader, or that may be lost.
+   * One that a slow leader is still at work on is waited for, up to half a minute longer.
+   */
+  void proposePatiently(
+      int partition, ByteString command, long timeoutMs, Executor on, Consumer<Answer> callback);
+
   /** A linearizable read at the partition's leader, sent again if the leader changes. */
   void query(
       int partition, ByteString query, long timeoutMs, Executor on, Consumer<Answer> callback);

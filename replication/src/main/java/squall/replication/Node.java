@@ -433,6 +433,13 @@ public final class Node implements Cluster {
   }
 
   @Override
+  public void proposePatiently(
+      int partition, ByteString command, long timeoutMs, Executor on, Consumer<Answer> callback) {
+    checkElementIndex(partition, partitions(), "partition");
+    groups.proposePatiently(partition, command, timeoutMs, via(on, callback));
+  }
+
+  @Override
   public void query(
       int partition, ByteString query, long timeoutMs, Executor on, Consumer<Answer> callback) {
     checkElementIndex(partition, partitions(), "partition");

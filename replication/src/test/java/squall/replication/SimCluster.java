@@ -194,11 +194,21 @@ final class SimCluster {
   }
 
   void propose(Box via, int partition, int bytes, Consumer<Answer> callback) {
-    byte[] command = new byte[Math.max(Long.BYTES, bytes)];
-    world.random().nextBytes(command);
-    ByteString numbered = ByteString.copyFrom(ByteBuffer.wrap(command).putLong(0, ++commands));
+    ByteString numbered = nextCommand(bytes);
     Consumer<Answer> audited = audits.get(partition).proposal(numbered).andThen(callback);
     via.node().propose(partition, numbered, CALL_MS, clients, audited);
+  }
+
+  void proposePatiently(Box via, int partition, long timeoutMs, Consumer<Answer> callback) {
+    ByteString numbered = nextCommand(100);
+    Consumer<Answer> audited = audits.get(partition).proposal(numbered).andThen(callback);
+    via.node().proposePatiently(partition, numbered, timeoutMs, clients, audited);
+  }
+
+  private ByteString nextCommand(int bytes) {
+    byte[] command = new byte[Math.max(Long.BYTES, bytes)];
+    world.random().nextBytes(command);
+    return ByteString.copyFrom(ByteBuffer.wrap(command).putLong(0, ++commands));
   }
 
   void query(Box via, int partition, Consumer<Answer> callback) {

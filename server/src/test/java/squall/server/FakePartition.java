@@ -74,6 +74,10 @@ public final class FakePartition {
     };
   }
 
+  boolean isDown() {
+    return down;
+  }
+
   /** While down it drops whatever reaches it, as if it had no leader. */
   public void setDown(boolean down) {
     this.down = down;

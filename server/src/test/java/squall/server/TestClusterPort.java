@@ -19,6 +19,7 @@ import squall.replication.Receipt;
 /** One server's way into a {@link TestCluster}. Every message takes a millisecond or two. */
 final class TestClusterPort implements Cluster {
   private static final Answer DONE = new Answer.Value(ByteString.EMPTY);
+  private static final long PATIENCE_MS = 30_000;
 
   private final TestCluster all;
   private final int number;
@@ -64,7 +65,18 @@ final class TestClusterPort implements Cluster {
   @Override
   public void propose(
       int partition, ByteString command, long timeoutMs, Executor on, Consumer<Answer> callback) {
-    Consumer<Answer> answer = once(timeoutMs, on, callback);
+    carry(partition, command, once(timeoutMs, on, callback));
+  }
+
+  /** Only a partition that is down loses a command. */
+  @Override
+  public void proposePatiently(
+      int partition, ByteString command, long timeoutMs, Executor on, Consumer<Answer> callback) {
+    long patienceMs = all.partition(partition).isDown() ? 0 : PATIENCE_MS;
+    carry(partition, command, once(timeoutMs + patienceMs, on, callback));
+  }
+
+  private void carry(int partition, ByteString command, Consumer<Answer> answer) {
     Runnable send = () -> travel(() -> all.partition(partition).propose(command, answer));
     if (entryDelayMs > 0) {
       all.world().after(entryDelayMs, send);

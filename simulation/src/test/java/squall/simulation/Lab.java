@@ -202,9 +202,13 @@ final class Lab {
   }
 
   static Wire.Call<RenewReply> renew(Lease lease) {
+    return renew(lease, RenewRequest.newBuilder());
+  }
+
+  static Wire.Call<RenewReply> renew(Lease lease, RenewRequest.Builder rest) {
     LeaseRef.Builder ref =
         LeaseRef.newBuilder().setJobId(lease.getJobId()).setEpoch(lease.getEpoch());
-    RenewRequest request = RenewRequest.newBuilder().addLeases(ref).build();
+    RenewRequest request = rest.addLeases(ref).build();
     return (front, caller) -> front.leases().renew(request, caller);
   }
 

@@ -14,9 +14,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.Job;
 import squall.api.JobState;
 import squall.api.Lease;
+import squall.api.RenewReply;
+import squall.api.RenewRequest;
 import squall.platform.sim.Host.Crash;
 import squall.simulation.client.Fate;
 import squall.simulation.client.SimWorker;
+import squall.simulation.cluster.SimServer;
 
 /** What a worker says reaches the servers late, while their lease clock runs. */
 final class LateRenewalsTest {
@@ -38,18 +41,81 @@ final class LateRenewalsTest {
   void aVanishedMachinesJobIsRequeuedInTimeThoughWorkersWaitForEver() {
     Lab lab = new Lab(3);
     List<SimWorker> dead = lab.busyWorkers(1, 1);
-    lab.servers().forEach(server -> server.setHandshakeMs(3_000));
-    IntStream.range(0, WORKERS).forEach(_ -> lab.worker(1));
+    keepWorkersWaiting(lab);
     dead.getFirst().vanish();
 
-    assertThat(lab.msUntil(() -> lab.stillHeldBy(dead) == 0)).isBetween(LEASE_MS + 2_000L, 45_000L);
+    assertThat(lab.msUntil(() -> lab.stillHeldBy(dead) == 0)).isBetween(LEASE_MS + 2_000L, 49_000L);
   }
 
-  /** Until it is in, it looks like one that has vanished. All would be in after about 40 s. */
+  /** All are in after about 40 s. */
   @Test
-  void aWorkerThatWaitsForAHandshakePastTheGraceLosesItsLease() {
-    assertThatThrownBy(() -> leasesLostAtAServersDeath(800))
+  void andThoughTheyWaitForMostOfWhatPromiseFiveAllows() {
+    assertThat(leasesLostAtAServersDeath(800)).isZero();
+  }
+
+  /** Until it is in, it looks like one that has vanished. All would be in after about a minute. */
+  @Test
+  void aWorkerThatWaitsForAHandshakeForAMinuteLosesItsLease() {
+    assertThatThrownBy(() -> leasesLostAtAServersDeath(1_200))
         .hasMessageContainingAll("LEASE_LASTS", "A healthy machine lost one");
+  }
+
+  /** Each of these once had an allowance of its own, and together they came to over a minute. */
+  @ParameterizedTest
+  @ValueSource(ints = {9_000, 19_000})
+  void aHeldRenewalAndAGraceAndAnElectionShareOneBudget(int heldMs) {
+    Lab lab = new Lab(1);
+    List<SimWorker> dead = lab.busyWorkers(1, 1);
+    SimWorker worker = dead.getFirst();
+    lab.sim.runFor(3_000);
+    worker.mute(heldMs + 1_000);
+    lab.sim.runFor(1_000);
+    worker.vanish();
+    keepWorkersWaiting(lab);
+    SimServer leader = lab.leaderOf(0);
+    lab.stage.after(45_000, () -> leader.crash(Crash.SILENT, HOUR_MS));
+
+    assertThat(lab.msUntil(() -> lab.stillHeldBy(dead) == 0)).isLessThan(PROMISED_MS - 4_000);
+  }
+
+  /** Its machine may have vanished 20 s before the grant. */
+  @Test
+  void aLeaseFromASingleCallGetsAGraceOnlyOnceItHasBeenRenewed() {
+    Lab lab = new Lab(1);
+    lab.submit(2, Lab.ENDLESS);
+    List<Lease> leases = lab.lease(2);
+    var _ = lab.sim.ask(Lab.renew(leases.getLast())).value();
+    keepWorkersWaiting(lab);
+
+    assertThat(lab.msUntil(() -> !lab.isLive(leases.getFirst()))).isLessThan(LEASE_MS + 1_000);
+    assertThat(lab.msUntil(() -> !lab.isLive(leases.getLast()))).isBetween(10_000L, 20_000L);
+  }
+
+  @Test
+  void aDatedPlainRenewalThatIsHeldBackCountsFromItsDate() {
+    Lab lab = new Lab(1);
+    lab.submit(Lab.ENDLESS);
+    Lease lease = lab.lease(1).getFirst();
+    RenewReply first = lab.sim.ask(Lab.renew(lease, dated(1))).value();
+    assertThat(first.getMisdated()).isTrue();
+    assertThat(lab.sim.ask(Lab.renew(lease, dated(first.getTimeMs()))).value().getMisdated())
+        .isFalse();
+
+    for (int held = 0; held < 2; held++) {
+      lab.sim.runFor(15_000);
+      var _ = lab.sim.ask(Lab.renew(lease, dated(first.getTimeMs())));
+    }
+
+    assertThat(30_000 + lab.msUntil(() -> !lab.isLive(lease))).isBetween(30_000L, 36_000L);
+  }
+
+  private static RenewRequest.Builder dated(long ms) {
+    return RenewRequest.newBuilder().setDatedMs(ms);
+  }
+
+  private static void keepWorkersWaiting(Lab lab) {
+    lab.servers().forEach(server -> server.entrance().setHandshakeMs(3_000));
+    IntStream.range(0, WORKERS).forEach(_ -> lab.worker(1));
   }
 
   @ParameterizedTest
@@ -100,7 +166,7 @@ final class LateRenewalsTest {
 
   /** One that a proxy held back has the same bytes as a healthy worker's. */
   @Test
-  void aPlainRenewalCountsFromItsArrival() {
+  void aRenewalWithNoDateCountsFromItsArrival() {
     Lab lab = new Lab(1);
     lab.submit(Lab.ENDLESS);
     Lease lease = lab.lease(1).getFirst();
@@ -165,7 +231,7 @@ final class LateRenewalsTest {
     Lab lab = new Lab(3);
     List<SimWorker> workers = lab.busyWorkers(WORKERS, 1);
     var leases = workers.stream().flatMap(worker -> worker.started().stream()).toList();
-    lab.servers().forEach(server -> server.setHandshakeMs(handshakeMs));
+    lab.servers().forEach(server -> server.entrance().setHandshakeMs(handshakeMs));
 
     lab.servers().getLast().crash(Crash.KILL, HOUR_MS);
     lab.sim.runFor(2 * LEASE_MS);

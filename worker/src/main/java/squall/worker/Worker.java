@@ -178,7 +178,8 @@ public final class Worker {
     claims.blame.setPlans(draining, departure.isAnnounced());
     if (!claims.isEmpty() || (claims.blame.pending() > 0 && !departure.isAnnounced())) {
       idle.clear();
-    } else if (departure.isAnnounced() && (quiet || !connection.isOpen())) {
+    } else if (departure.isAnnounced()
+        && (quiet || !connection.isOpen() || connection.isSilent())) {
       if (quiet) {
         // Or its server could not tell this from a broken stream, whose leases live on.
         connection.send(WorkerMessage.newBuilder().setStatus(status()).build(), 0);
@@ -298,12 +299,13 @@ public final class Worker {
     }
   }
 
-  /** A new worker soon leaves a server that is slow to answer, and would strand its grants. */
+  /** A worker may soon leave a server that is slow to answer, and would strand its grants. */
   private boolean takesJobs() {
     return connection.everHeard()
         && !draining
         && !departure.isAnnounced()
         && !connection.isMoving()
+        && !connection.isSilent()
         && roomInBacklog() > 0;
   }
 
@@ -410,14 +412,17 @@ public final class Worker {
       if (!message.getEmptierServer().isEmpty() && !departure.isAnnounced()) {
         connection.consider(message.getEmptierServer());
       }
-      if (message.getRenewalsCount() > 0 && isReportStuck()) {
+      if (isReportStuck(message)) {
         connection.move(connection.patienceMs());
       }
       flushSoon();
     }
 
-    private boolean isReportStuck() {
-      return claims.sender.longestWaitMs() - renewals.greatestDelayMs() > STUCK_REPORT_MS;
+    /** A server that is slow with renewals too will get to it. */
+    private boolean isReportStuck(ServerMessage message) {
+      return message.getRenewalsCount() > 0
+          && !connection.isSlow()
+          && claims.sender.longestWaitMs() - renewals.greatestDelayMs() > STUCK_REPORT_MS;
     }
 
     @Override
@@ -434,8 +439,31 @@ public final class Worker {
     }
 
     @Override
-    public boolean awaitsAnswer() {
-      return renewals.awaitsAnswer() || claims.sender.awaitsAnswer();
+    public WorkerMessage spareRenewal(boolean first) {
+      WorkerMessage.Builder message = WorkerMessage.newBuilder();
+      claims.addLeasesTo(renewals.date(message.getRenewalBuilder()));
+      if (first) {
+        message
+            .setHello(hello())
+            .setSecret(secret)
+            .setStatus(status().toBuilder().clearPreemptible().clearEmptied());
+      }
+      return message.build();
+    }
+
+    @Override
+    public void onTime(long timeMs) {
+      renewals.onTime(timeMs);
+    }
+
+    @Override
+    public boolean awaitsRenewal() {
+      return renewals.awaitsAnswer();
+    }
+
+    @Override
+    public boolean awaitsReport() {
+      return claims.sender.awaitsAnswer();
     }
 
     @Override

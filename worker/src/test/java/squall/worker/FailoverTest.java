@@ -65,7 +65,38 @@ class FailoverTest {
   }
 
   @Test
-  void aResultThatWasNotAnsweredGoesToTheNextServerWithARenewal() {
+  void ifAllServersAreSlowAMachineKeepsItsStreamAndSeldomTriesAnother() {
+    FakeMachine machine = new FakeMachine(cluster, 1);
+    FakeJob job = cluster.submit(HOUR);
+    time.advance(10_000);
+    FakeServers.Session first = machine.session();
+    first.replyDelayMs = 6_000;
+    cluster.health[(first.server + 1) % FakeServers.SERVERS] = Health.FROZEN;
+    cluster.health[(first.server + 2) % FakeServers.SERVERS] = Health.FROZEN;
+    time.advance(300_000);
+
+    assertThat(job.outcomes()).isEmpty();
+    assertThat(machine.sessions).hasSizeLessThan(4).filteredOn(it -> it.open).containsOnly(first);
+  }
+
+  @Test
+  void aSecondStreamOnlyRenewsUntilItHasDoneBetterThanTheFirst() {
+    FakeMachine machine = new FakeMachine(cluster, 2);
+    cluster.submit(20_000);
+    time.advance(10_000);
+    FakeServers.Session first = machine.session();
+    Arrays.fill(cluster.health, Health.BUSY);
+    time.advance(18_000);
+
+    assertThat(first.open).isTrue();
+    assertThat(machine.sessions.subList(1, machine.sessions.size()))
+        .flatMap(it -> it.received)
+        .isNotEmpty()
+        .allMatch(it -> it.hasRenewal() && !it.hasOffer() && it.getReportsCount() == 0);
+  }
+
+  @Test
+  void aResultThatWasNotAnsweredGoesToTheNextServerAfterARenewal() {
     FakeMachine machine = new FakeMachine(cluster, 1);
     FakeJob job = cluster.submit(1_000);
     time.advance(900);
@@ -76,7 +107,8 @@ class FailoverTest {
     WorkerMessage first = machine.session().received.getFirst();
     assertThat(first.getHello().getReconnect()).isTrue();
     assertThat(first.getRenewal().getLeasesCount()).isOne();
-    assertThat(first.getReportsCount()).isOne();
+    assertThat(first.getReportsCount()).isZero();
+    assertThat(machine.session().received.get(1).getReportsCount()).isOne();
   }
 
   @Test

@@ -23,7 +23,7 @@ import squall.replication.Server;
 import squall.server.config.Addresses;
 import squall.server.config.Thresholds;
 import squall.server.host.security.TlsFiles;
-import squall.server.host.transport.Connections;
+import squall.server.host.transport.OpenFiles;
 
 /** The verdict on one thing that a server needs from its machine. */
 record Checkup(String check, Verdict verdict, String detail) {
@@ -42,7 +42,7 @@ record Checkup(String check, Verdict verdict, String detail) {
 
   /** When one server fails, the others must hold its machines too. */
   static Checkup openFiles(long limit, int machines, int servers) {
-    int room = Thresholds.workersAmong(Connections.roomUnder(limit));
+    int room = Thresholds.workersAmong(OpenFiles.roomUnder(limit));
     int needed = Math.ceilDiv(machines, Math.max(1, servers - 1));
     String facts =
         "The limit of %s leaves room for %s; %s need %s."

@@ -26,7 +26,7 @@ import squall.cli.output.Text;
 import squall.client.SquallClient;
 import squall.client.SquallException;
 import squall.server.host.config.ServerConfig;
-import squall.server.host.transport.Connections;
+import squall.server.host.transport.OpenFiles;
 
 @Command(
     description = {
@@ -75,7 +75,7 @@ final class DoctorCommand implements Callable<Integer> {
             : config.map(it -> it.cluster().servers().size()).orElse(3);
     Path folder = nearestExisting(config.map(ServerConfig::data).orElseGet(options::dataOrHere));
     List<Checkup> checkups = new ArrayList<>();
-    checkups.add(Checkup.openFiles(Connections.openFileLimit(), machines, servers));
+    checkups.add(Checkup.openFiles(OpenFiles.limit(), machines, servers));
     checkups.add(
         Checkup.diskSpace(
             folder,

@@ -81,10 +81,10 @@ public final class Leases {
   }
 
   /** Returns the job, or null if the lease is stale. */
-  public @Nullable Started renew(long batch, int index, int epoch) {
+  public @Nullable Started renew(long batch, int index, int epoch, int lateMs) {
     Started job = holder(batch, index, epoch);
     if (job != null) {
-      transitions.renew(job);
+      transitions.renew(job, lateMs);
     }
     return job;
   }

@@ -317,9 +317,15 @@ public final class JobTransitions {
     now.advance(elapsedMs);
   }
 
-  public void renew(Started job) {
+  /** One that is late counts from that much earlier, and never shortens the lease. */
+  public void renew(Started job, int lateMs) {
     job.confirm();
-    extendLease(job);
+    if (lateMs == 0) {
+      extendLease(job);
+    } else {
+      moves += StateHashes.ofMove(job);
+      timers.set(job, Math.max(job.deadlineMs(), fullLeaseEndsMs() - lateMs));
+    }
   }
 
   /** The data is at this offset of the entry that is being applied. */
@@ -396,10 +402,14 @@ public final class JobTransitions {
     job.setLosses(0);
   }
 
-  /** The clock may be a tick behind the world, so a lease gets one more. */
   void extendLease(Started job) {
     moves += StateHashes.ofMove(job);
-    timers.set(job, now.clockMs + now.leaseMs + ApplyContext.TICK_MS);
+    timers.set(job, fullLeaseEndsMs());
+  }
+
+  /** The clock may be a tick behind the world, so a lease gets one more. */
+  private long fullLeaseEndsMs() {
+    return now.clockMs + now.leaseMs + ApplyContext.TICK_MS;
   }
 
   public void keepProvisionalResult(Started job, Verdict verdict) {

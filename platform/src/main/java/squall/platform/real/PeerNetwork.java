@@ -46,6 +46,9 @@ import squall.platform.PeerRefusal;
 public final class PeerNetwork implements Network, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(PeerNetwork.class);
 
+  /** The most sockets that it holds for callers who have yet to show that they are peers. */
+  public static final int MOST_STRANGERS = Strangers.LIMIT + Strangers.CLOSING_LIMIT;
+
   /** No longer than TCP's first retry, so that a mended network is found within a second. */
   private static final int CONNECT_TIMEOUT_MS = 1_000;
 

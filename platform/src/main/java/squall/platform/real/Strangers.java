@@ -24,7 +24,7 @@ final class Strangers extends ChannelInboundHandlerAdapter {
   /**
    * Connections are closed on other threads, and none is accepted while this many wait for that.
    */
-  private static final int CLOSING_LIMIT = 32;
+  static final int CLOSING_LIMIT = 32;
 
   private final SetMultimap<InetAddress, Channel> waiting = LinkedHashMultimap.create();
   private final Set<Channel> closing = new HashSet<>();

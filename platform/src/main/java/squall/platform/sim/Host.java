@@ -50,6 +50,7 @@ public final class Host {
   private int moves;
   private long wallSkewMs;
   private int cores = 2;
+  private ToIntFunction<String> taskCosts = _ -> 0;
   private ToIntFunction<String> crowding = _ -> 0;
 
   Host(World world, String address, SplittableRandom chance) {
@@ -79,6 +80,11 @@ public final class Host {
   /** Gives, by a loop's name, how many ms it may wait for a processor each time that it wakes. */
   public void setCrowding(ToIntFunction<String> longestWaitMs) {
     crowding = longestWaitMs;
+  }
+
+  /** Gives, by a loop's name, how many microseconds each of its tasks takes. Work then piles up. */
+  public void setTaskCosts(ToIntFunction<String> micros) {
+    taskCosts = micros;
   }
 
   /** Starts a process, and returns all that it can touch. */
@@ -169,6 +175,10 @@ public final class Host {
 
   int machine() {
     return Math.max(0, bootMemory.machine);
+  }
+
+  int taskMicros(String loop) {
+    return taskCosts.applyAsInt(loop);
   }
 
   int longestWaitMs(String loop) {

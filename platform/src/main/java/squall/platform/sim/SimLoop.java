@@ -85,7 +85,8 @@ final class SimLoop implements Loop {
 
   private void takeTurnIn(long micros) {
     turnDue = true;
-    world.at(world.nowMicros() + 1 + micros, turn);
+    world.at(
+        world.nowMicros() + 1 + micros + (run == null ? 0 : run.host().taskMicros(name)), turn);
   }
 
   private void takeTurn() {

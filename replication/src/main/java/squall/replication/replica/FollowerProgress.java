@@ -43,6 +43,7 @@ final class FollowerProgress {
   private long windowFromBytes;
 
   private long acknowledged;
+  private long advancedAtMs = Long.MIN_VALUE / 2;
   private long round;
   private long askedRound;
   private long carriedRound;
@@ -70,6 +71,11 @@ final class FollowerProgress {
   /** How far the follower's log matches and is synced. */
   long acknowledged() {
     return acknowledged;
+  }
+
+  /** When that last grew. */
+  long advancedAtMs() {
+    return advancedAtMs;
   }
 
   /** The last check before reads that it has confirmed. */
@@ -102,7 +108,9 @@ final class FollowerProgress {
       endSnapshot(sent);
     }
     if (message.hasAck()) {
+      long before = acknowledged;
       acknowledged(message.getAck());
+      advancedAtMs = acknowledged > before ? context.loop.nowMs() : advancedAtMs;
     } else if (message.hasReject() && message.getReject().getAttempt() == attempt) {
       rejected(message.getReject());
     } else if (message.hasChunkAck() && snapshot != null && snapshot.over(message.getChunkAck())) {

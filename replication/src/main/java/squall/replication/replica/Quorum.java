@@ -90,8 +90,13 @@ final class Quorum {
   private boolean hearsMajority() {
     long own = context.node.logFailing() || context.node.log.hangs() ? 0 : 1;
     return followers.majority(
-            own, progress -> followsNow(progress.server()) && writes(progress.server()) ? 1 : 0)
+            own, progress -> isWithUs(progress) && writes(progress.server()) ? 1 : 0)
         == 1;
+  }
+
+  /** A starved voter's pulses may be late while it still takes entries. */
+  private boolean isWithUs(FollowerProgress voter) {
+    return followsNow(voter.server()) || context.loop.nowMs() - voter.advancedAtMs() < STALL_MS;
   }
 
   private boolean writes(String voter) {

@@ -84,7 +84,13 @@ public final class ReplicaGroups {
   public void call(
       int group, Request.Kind kind, ByteString body, long timeoutMs, Consumer<Answer> callback) {
     checkElementIndex(group, replicas.size(), "partition");
-    shard(group).call(group, kind, body, timeoutMs, callback);
+    shard(group).call(group, kind, body, timeoutMs, false, callback);
+  }
+
+  /** See {@link squall.replication.Cluster#proposePatiently}. */
+  public void proposePatiently(
+      int group, ByteString command, long timeoutMs, Consumer<Answer> callback) {
+    shard(group).call(group, Request.Kind.COMMAND, command, timeoutMs, true, callback);
   }
 
   /** Takes those of a frame's messages that are for groups. */

@@ -4,6 +4,7 @@ import static squall.replication.Tuning.LEADER_TIMEOUT_MS;
 import static squall.replication.Tuning.PULSE_MS;
 
 import com.google.protobuf.ByteString;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -35,6 +36,12 @@ final class Route {
   /** How long a leader that handed over may take to answer what it was sent. */
   private static final long GRACE_MS = 1000;
 
+  /** How often a leader is asked whether it still has a command that is late. */
+  private static final long REMIND_MS = 1_000;
+
+  /** Past its deadline. Reminders may be lost too, while the leader's pulses still come. */
+  private static final long PATIENCE_MS = 30_000;
+
   private static final long WAITING_BYTES = 64 << 20;
   private static final int HEAP_BYTES_FOR_A_CALL = 256;
 
@@ -42,6 +49,7 @@ final class Route {
     final Request.Kind kind;
     final ByteString body;
     final long deadlineMs;
+    final boolean patient;
     final Consumer<Answer> callback;
     Loop.@Nullable Timer timer;
     long id;
@@ -49,7 +57,13 @@ final class Route {
     int term;
     List<CommitPosition> required = List.of();
 
-    Call(Request.Kind kind, ByteString body, long deadlineMs, Consumer<Answer> callback) {
+    Call(
+        Request.Kind kind,
+        ByteString body,
+        long deadlineMs,
+        boolean patient,
+        Consumer<Answer> callback) {
+      this.patient = patient;
       this.kind = kind;
       this.body = body;
       this.deadlineMs = deadlineMs;
@@ -65,6 +79,10 @@ final class Route {
   private final SeenPositions seen;
   private final Set<Call> waiting = new LinkedHashSet<>();
   private final Map<Long, Call> sent = new LinkedHashMap<>();
+
+  /** The IDs of other servers' commands that have yet to be answered. */
+  private final Set<Long> serving = new HashSet<>();
+
   private long waitingBytes;
   private String leader = "";
   private int term;
@@ -81,13 +99,18 @@ final class Route {
     this.seen = seen;
   }
 
-  void call(Request.Kind kind, ByteString body, long deadlineMs, Consumer<Answer> callback) {
+  void call(
+      Request.Kind kind,
+      ByteString body,
+      long deadlineMs,
+      boolean patient,
+      Consumer<Answer> callback) {
     if (body.size() > Request.MAX_BYTES) {
       callback.accept(Request.tooLarge(body));
     } else if (waitingBytes >= WAITING_BYTES) {
       callback.accept(noLeader());
     } else {
-      Call call = new Call(kind, body, deadlineMs, callback);
+      Call call = new Call(kind, body, deadlineMs, patient, callback);
       call.timer = loop.schedule(deadlineMs - loop.nowMs(), () -> expire(call));
       dispatch(call);
     }
@@ -131,6 +154,10 @@ final class Route {
   }
 
   void receive(String from, Envelope message) {
+    if (message.getForward().getReminder()) {
+      answerReminder(from, message.getForward().getId());
+      return;
+    }
     if (message.hasForward()) {
       serve(from, message);
       return;
@@ -143,19 +170,34 @@ final class Route {
     }
   }
 
+  /** The reminder came behind its command, and this goes behind any answer. So one was lost. */
+  private void answerReminder(String from, long id) {
+    if (!serving.contains(id)) {
+      Answer lost = new Answer.Unknown("A message for partition " + group + " was lost.");
+      outbox.send(from, Traffic.DATA, Replies.of(group, id, lost));
+    }
+  }
+
+  private void reply(String to, Envelope reply) {
+    serving.remove(reply.getReply().getId());
+    outbox.send(to, Traffic.DATA, reply);
+  }
+
   private void serve(String from, Envelope message) {
     Forward forward = message.getForward();
     long id = forward.getId();
     boolean witnessed = message.getTerm() > 0 && !replica.partedFrom(from);
+    if (kindOf(forward) == Request.Kind.COMMAND) {
+      serving.add(id);
+    }
     replica.submit(
         new Request(
             kindOf(forward),
             forward.getBody(),
             loop.nowMs() + forward.getTimeoutMs(),
             witnessed ? new Request.Witness(from, message.getEra(), message.getTerm()) : null,
-            answer ->
-                outbox.send(from, Traffic.DATA, Replies.of(group, id, answer, replica.work())),
-            () -> outbox.send(from, Traffic.DATA, Replies.redirect(group, id))),
+            answer -> reply(from, Replies.of(group, id, answer, replica.work())),
+            () -> reply(from, Replies.redirect(group, id))),
         forward.getRequiredList());
   }
 
@@ -273,10 +315,30 @@ final class Route {
     if (waiting.remove(call)) {
       waitingBytes -= weight(call);
       call.callback.accept(noLeader());
+    } else if (sent.containsKey(call.id) && mayBeMerelySlow(call)) {
+      remind(call);
     } else if (sent.remove(call.id) != null) {
       call.callback.accept(
           new Answer.Unknown(
               "%s did not answer for partition %d in time.".formatted(call.server, group)));
+    }
+  }
+
+  private boolean mayBeMerelySlow(Call call) {
+    return call.patient
+        && call.term == term
+        && claimAgeMs < LEADER_TIMEOUT_MS
+        && loop.nowMs() < call.deadlineMs + PATIENCE_MS;
+  }
+
+  private void remind(Call call) {
+    call.timer = loop.schedule(REMIND_MS, () -> expire(call));
+    if (!call.server.equals(roster.self())) {
+      Forward.Builder reminder = Forward.newBuilder().setId(call.id).setReminder(true);
+      outbox.send(
+          call.server,
+          Traffic.DATA,
+          Envelope.newBuilder().setGroup(group).setForward(reminder).build());
     }
   }
 

@@ -94,7 +94,12 @@ final class Shard {
   }
 
   void call(
-      int group, Request.Kind kind, ByteString body, long timeoutMs, Consumer<Answer> callback) {
+      int group,
+      Request.Kind kind,
+      ByteString body,
+      long timeoutMs,
+      boolean patient,
+      Consumer<Answer> callback) {
     if (hung()) {
       // The call's own time limit would be on this loop too.
       callback.accept(new Answer.Refused(stuckReason()));
@@ -104,7 +109,10 @@ final class Shard {
     long number = calls.incrementAndGet();
     open.put(number, callback);
     loop.execute(
-        () -> group(group).route().call(kind, body, deadlineMs, answer -> end(number, answer)));
+        () ->
+            group(group)
+                .route()
+                .call(kind, body, deadlineMs, patient, answer -> end(number, answer)));
   }
 
   /** Answers the calls that came before it was known to hang. */

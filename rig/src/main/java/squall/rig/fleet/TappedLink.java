@@ -132,6 +132,7 @@ final class TappedLink implements ServerTransport {
   private final class Line implements Stream, Listener {
     private final Listener worker;
     private @Nullable Stream wire;
+    private boolean carriedReports;
     private boolean closed;
 
     Line(Listener worker) {
@@ -160,6 +161,7 @@ final class TappedLink implements ServerTransport {
 
     @Override
     public void send(WorkerMessage message) {
+      carriedReports |= message.getReportsCount() > 0;
       tap.sent(message, harness.clock().nowMs());
       pass(
           outbound,
@@ -173,7 +175,9 @@ final class TappedLink implements ServerTransport {
     @Override
     public void close() {
       closed = true;
-      tap.streamEnded();
+      if (carriedReports) {
+        tap.streamEnded();
+      }
       pass(outbound, this::closeWire);
     }
 

@@ -36,6 +36,7 @@ import squall.server.sharing.WideFits;
 import squall.server.store.StoreAccess;
 import squall.server.suites.SuitesService;
 import squall.server.webhooks.Poster;
+import squall.server.webhooks.RationedPoster;
 import squall.server.webhooks.WebhooksService;
 
 /**
@@ -44,6 +45,9 @@ import squall.server.webhooks.WebhooksService;
  * partitions.
  */
 public final class Front {
+  /** A lease has room for a renewal that is read this late. */
+  private static final int HARMLESS_WAIT_MS = 4_000;
+
   private final Loop loop;
   private final Partitions partitions;
   private final Sessions sessions;
@@ -69,7 +73,7 @@ public final class Front {
     new Preemptions(parts, sessions).start();
 
     sessions.onInquiry(new Inquiries(parts, sessions, machines)::answer);
-    jobs = new JobsService(parts, relay, machines, poster);
+    jobs = new JobsService(parts, relay, machines, new RationedPoster(loop, poster));
     objects = new ObjectsService(parts, relay);
     suites = new SuitesService(parts, relay, machines);
     leases = new LeasesService(parts, sessions);
@@ -151,6 +155,11 @@ public final class Front {
   /** How long the partitions now take over an entry. Any thread may ask. */
   public long entryMs() {
     return partitions.entryMs();
+  }
+
+  /** For how long its workers' messages have waited beyond what is harmless. Any thread may ask. */
+  public long workersWaitMs() {
+    return Math.max(0, sessions.behindMs() - HARMLESS_WAIT_MS);
   }
 
   /** Sends workers to other servers, ahead of a stop. */

@@ -35,8 +35,8 @@ import squall.server.host.http.ApiServer;
 import squall.server.host.security.TlsFiles;
 import squall.server.host.security.Tokens;
 import squall.server.host.sso.SignIn;
-import squall.server.host.transport.Connections;
 import squall.server.host.transport.LentLoops;
+import squall.server.host.transport.OpenFiles;
 import squall.server.store.StoreAccess;
 import squall.server.webhooks.HttpPoster;
 
@@ -219,7 +219,7 @@ public final class SquallServer {
         new Leaders(IntStream.range(0, node.partitions()).mapToObj(node::leadersUrl).toList()));
     // A stutter is over too soon for a health check, which might have the machine replaced.
     api.setAvoided(shouldBeAvoided() || node.stutters() || node.isFarFromLeaders());
-    workersWaitMs = api.workersWaitMs();
+    workersWaitMs = Math.max(api.workersWaitMs(), front.workersWaitMs());
     watchDisk();
     String outside = node.whyOutside().orElse("");
     if (!outside.isEmpty() && !outside.equals(loggedOutside)) {
@@ -262,8 +262,8 @@ public final class SquallServer {
   }
 
   private static int maxConnections(ServerConfig config) {
-    long files = Connections.openFileLimit();
-    int room = Connections.roomUnder(files);
+    long files = OpenFiles.limit();
+    int room = OpenFiles.roomUnder(files);
     if (config.maxConnections() > room) {
       throw new IllegalArgumentException(
           "max_connections is %d, but the limit of %d open files leaves room for %d."

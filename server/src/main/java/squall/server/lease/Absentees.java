@@ -6,6 +6,7 @@ import java.util.function.Predicate;
 import squall.api.Hello;
 import squall.platform.Loop;
 import squall.replication.Cluster;
+import squall.server.config.LeaseBudget;
 
 /**
  * The workers that may hold leases with no stream to show for them. A lease outlasts its stream, so
@@ -26,11 +27,10 @@ final class Absentees {
   private long anyoneUntilMs;
 
   /** A server that starts knows nothing of the workers that it had before. */
-  Absentees(Loop loop, Cluster cluster, int leaseMs) {
+  Absentees(Loop loop, Cluster cluster, LeaseBudget budget) {
     this.loop = loop;
     this.cluster = cluster;
-    // The lease clock loses some time in an election.
-    lastsMs = leaseMs + Math.min(leaseMs / 2, 5_000L);
+    lastsMs = budget.longestMs();
     suspectAnyone();
   }
 

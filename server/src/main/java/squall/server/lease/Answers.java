@@ -18,6 +18,12 @@ import squall.server.route.ReportListener;
 
 /** Gathers what one worker is to be told into few messages. The front's loop owns it. */
 final class Answers implements ReportListener {
+  /** A worker that has waited this long for an answer is told why. */
+  static final int BEHIND_MS = 1_000;
+
+  /** It remembers that for longer, and each such message slows this server further. */
+  private static final int BETWEEN_EXPLANATIONS_MS = 10_000;
+
   private static final int TRY_AGAIN_MS = 200;
 
   /** Keeps a message under the limit for a reply, to which one entry's leases may add half. */
@@ -49,6 +55,8 @@ final class Answers implements ReportListener {
   /** Reports and renewals that are not yet answered. */
   private int awaited;
 
+  private long awaitedSinceMs;
+  private long explainedMs = Long.MIN_VALUE / 2;
   private boolean flushQueued;
   private Loop.@Nullable Timer gathering;
   private long gatheredMs;
@@ -101,7 +109,20 @@ final class Answers implements ReportListener {
 
   /** Counts one more answer to come. */
   void expect() {
-    awaited++;
+    if (awaited++ == 0) {
+      awaitedSinceMs = loop.nowMs();
+    }
+  }
+
+  /** Keeps a worker from taking a slow partition for a dead server. */
+  void explainDelay() {
+    long now = loop.nowMs();
+    if (awaited > 0
+        && now - awaitedSinceMs >= BEHIND_MS
+        && now - explainedMs >= BETWEEN_EXPLANATIONS_MS) {
+      explainedMs = now;
+      soon().setBehind(true);
+    }
   }
 
   boolean isAwaited() {
@@ -166,6 +187,9 @@ final class Answers implements ReportListener {
       }
       if (unsent.getRenewalsCount() > 0) {
         unsent.setTimeMs(loop.wallMs());
+        if (unsent.getRenewals(unsent.getRenewalsCount() - 1).getBusy()) {
+          explainedMs = loop.nowMs();
+        }
       }
       worker.onNext(unsent.build());
     }

@@ -18,6 +18,7 @@ import squall.api.RenewalAnswer;
 import squall.api.ServerMessage;
 import squall.api.WorkerMessage;
 import squall.core.proto.Ruling;
+import squall.platform.Loop;
 import squall.server.FrontParts;
 import squall.server.call.Caller;
 import squall.server.call.Calls;
@@ -32,6 +33,11 @@ public final class LeasesService extends LeasesGrpc.LeasesImplBase {
    * granted to a vanished machine at the end of it is back a lease later, and so within a minute.
    */
   private static final long MAX_WAIT_MS = 20_000;
+
+  /**
+   * A stream's messages wait for a slow partition for as long as it takes. A single call does not.
+   */
+  private static final long ANSWER_MS = 7_000;
 
   private static final int NO_SECRET = 0;
 
@@ -70,6 +76,9 @@ public final class LeasesService extends LeasesGrpc.LeasesImplBase {
           Renewer.Renewal renewal = sessions.renewer.prepare();
           request.getLeasesList().forEach(renewal::add);
           return () -> {
+            if (request.hasDatedMs()) {
+              renewal.setDate(request.getDatedMs());
+            }
             CompletableFuture<RenewalAnswer> answer = new CompletableFuture<>();
             SingleLeases known = sessions.singleLeases;
             request.getLeasesList().forEach(it -> known.renewed(it.getJobId(), it.getEpoch()));
@@ -79,7 +88,7 @@ public final class LeasesService extends LeasesGrpc.LeasesImplBase {
                   joined.getLostList().forEach(it -> known.ended(it.getJobId(), it.getEpoch()));
                   answer.complete(joined.build());
                 });
-            return answer.thenApply(LeasesService::certain);
+            return inTime(answer).thenApply(joined -> reply(request, joined, renewal.isStale()));
           };
         });
   }
@@ -145,15 +154,28 @@ public final class LeasesService extends LeasesGrpc.LeasesImplBase {
           return () -> {
             CompletableFuture<Ruling> ruling = new CompletableFuture<>();
             sessions.reports.send(report, Reply.completing(ruling));
-            return ruling.thenApply(
-                value -> {
-                  if (endsLease) {
-                    sessions.singleLeases.ended(id, epoch);
-                  }
-                  return accepted(value, id, epoch);
-                });
+            return inTime(ruling)
+                .thenApply(
+                    value -> {
+                      if (endsLease) {
+                        sessions.singleLeases.ended(id, epoch);
+                      }
+                      return accepted(value, id, epoch);
+                    });
           };
         });
+  }
+
+  private <T> CompletableFuture<T> inTime(CompletableFuture<T> answer) {
+    Loop.Timer limit =
+        parts
+            .loop()
+            .schedule(
+                ANSWER_MS,
+                () ->
+                    answer.completeExceptionally(Refusal.unanswered("it is too far behind", true)));
+    var _ = answer.whenComplete((_, _) -> limit.cancel());
+    return answer;
   }
 
   private static Done accepted(Ruling ruling, String id, int epoch) {
@@ -163,15 +185,20 @@ public final class LeasesService extends LeasesGrpc.LeasesImplBase {
     return Done.getDefaultInstance();
   }
 
-  private static RenewReply certain(RenewalAnswer answer) {
-    if (answer.getUnconfirmed()) {
+  /** A caller whose date is wrong needs the time, which a refusal would not give it. */
+  private RenewReply reply(RenewRequest request, RenewalAnswer answer, boolean misdated) {
+    if (answer.getUnconfirmed() && !misdated) {
       throw Refusal.Kind.UNAVAILABLE.because(
           "A partition did not answer, so some leases may not be renewed. Keep them, and repeat.");
     }
-    return RenewReply.newBuilder()
-        .addAllLost(answer.getLostList())
-        .addAllOrdered(answer.getOrderedList())
-        .addAllExtended(answer.getExtendedList())
-        .build();
+    RenewReply.Builder reply =
+        RenewReply.newBuilder()
+            .addAllLost(answer.getLostList())
+            .addAllOrdered(answer.getOrderedList())
+            .addAllExtended(answer.getExtendedList());
+    if (request.hasDatedMs()) {
+      reply.setTimeMs(parts.loop().wallMs()).setMisdated(misdated);
+    }
+    return reply.build();
   }
 }

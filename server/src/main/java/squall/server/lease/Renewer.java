@@ -10,16 +10,15 @@ import squall.api.RenewalAnswer;
 import squall.core.model.FlatLeases;
 import squall.core.model.JobId;
 import squall.platform.Loop;
+import squall.replication.peers.ClusterClock;
 import squall.server.call.Refusal;
+import squall.server.config.LeaseBudget;
 import squall.server.route.Partitions;
 import squall.server.route.RenewalListener;
 
 /** Splits a worker's renewal over the partitions of its leases, and joins their answers. */
 final class Renewer {
   private static final int SWEEP_MS = 100;
-
-  /** A renewal that is older would let a lease last over 45 s after its machine vanished. */
-  private static final int LONGEST_STALL_MS = 8_000;
 
   /** For this long after a slow entry, workers are told not to repeat a slow renewal. */
   private static final int BUSY_MS = 4_000;
@@ -29,6 +28,7 @@ final class Renewer {
 
   private final Partitions partitions;
   private final Loop loop;
+  private final LeaseBudget budget;
   private final int patienceMs;
   private final ArrayDeque<Renewal> hurried = new ArrayDeque<>();
   private long awakeMs;
@@ -36,7 +36,8 @@ final class Renewer {
   private boolean passedOneSinceStall = true;
 
   /** A worker on a stream is told within {@code patienceMs} if a partition keeps it waiting. */
-  Renewer(Partitions partitions, Loop loop, int patienceMs) {
+  Renewer(Partitions partitions, Loop loop, LeaseBudget budget, int patienceMs) {
+    this.budget = budget;
     this.partitions = partitions;
     this.loop = loop;
     this.patienceMs = patienceMs;
@@ -51,11 +52,12 @@ final class Renewer {
 
   /**
    * What a server reads just after it was frozen may have waited in a socket all that time, from a
-   * machine that has since vanished. So it ignores renewals for a moment, and live workers repeat
-   * theirs. It never does that twice in a row, or a server that keeps stalling would renew nothing.
+   * machine that has since vanished. So it ignores undated renewals for a moment, and live workers
+   * repeat theirs. It never does that twice in a row, or a server that keeps stalling would renew
+   * nothing.
    */
   private void noticeStall(long now) {
-    if (now - awakeMs > LONGEST_STALL_MS && passedOneSinceStall) {
+    if (now - awakeMs > budget.latestStartMs() && passedOneSinceStall) {
       ignoresUntilMs = now + patienceMs / 2;
       passedOneSinceStall = false;
     }
@@ -81,6 +83,10 @@ final class Renewer {
 
     private Consumer<RenewalAnswer.Builder> caller = _ -> {};
     private Consumer<RenewalAnswer.Builder> ifLate = _ -> {};
+    private long sentMs = loop.nowMs();
+    private boolean dated;
+    private boolean stale;
+    private boolean fromTheFuture;
     private boolean failed;
     private int awaited;
     private long dueMs;
@@ -116,6 +122,28 @@ final class Renewer {
       }
     }
 
+    /**
+     * Takes the cluster's time at which it was sent, in place of its arrival. A date far ahead
+     * shows nothing, since that time has been set back.
+     */
+    void setDate(long datedMs) {
+      long ageMs = Math.min(Integer.MAX_VALUE, loop.wallMs() - Math.max(0, datedMs));
+      dated = true;
+      sentMs = loop.nowMs() - Math.max(0, ageMs);
+      fromTheFuture = ageMs < -ClusterClock.TOLERANCE_MS;
+      stale = fromTheFuture || ageMs > budget.staleMs();
+    }
+
+    /** It is never confirmed, so a live worker takes the time from the answer, and renews again. */
+    boolean isStale() {
+      return stale;
+    }
+
+    @Override
+    public long sentMs() {
+      return sentMs;
+    }
+
     /** Only before it is sent. */
     int count() {
       return awaited + answer.getLostCount();
@@ -130,7 +158,7 @@ final class Renewer {
     void onLateConfirmation(Consumer<RenewalAnswer.Builder> listener) {
       ifLate =
           late -> {
-            if (!failed) {
+            if (!failed && !stale) {
               listener.accept(late);
             }
           };
@@ -139,8 +167,8 @@ final class Renewer {
     /** With {@code hurry} the answer does not wait out an election. */
     void send(boolean hurry, Consumer<RenewalAnswer.Builder> whenAnswered) {
       noticeStall(loop.nowMs());
-      if (awaited > 0 && loop.nowMs() < ignoresUntilMs) {
-        whenAnswered.accept(answer.setUnconfirmed(true).setBusy(true));
+      if (fromTheFuture || (awaited > 0 && !dated && loop.nowMs() < ignoresUntilMs)) {
+        whenAnswered.accept(answer.setUnconfirmed(true).setBusy(!fromTheFuture));
         return;
       }
       passedOneSinceStall |= loop.nowMs() >= ignoresUntilMs;
@@ -186,7 +214,7 @@ final class Renewer {
     private void answer() {
       Consumer<RenewalAnswer.Builder> waiting = caller;
       caller = awaited > 0 ? ifLate : _ -> {};
-      boolean unconfirmed = failed || awaited > 0;
+      boolean unconfirmed = failed || stale || awaited > 0;
       waiting.accept(
           answer
               .setUnconfirmed(unconfirmed)

@@ -15,14 +15,12 @@ import squall.api.Limits;
 import squall.api.MakeWay;
 import squall.api.Offer;
 import squall.api.Order;
-import squall.api.Renewal;
 import squall.api.ServerMessage;
 import squall.api.SetupFailure;
 import squall.api.SpeedAdvice;
 import squall.api.WorkerMessage;
 import squall.api.WorkerStatus;
 import squall.core.model.FlatLeases;
-import squall.replication.peers.ClusterClock;
 import squall.server.call.Calls;
 import squall.server.call.Refusal;
 import squall.server.dispatch.Pull;
@@ -45,10 +43,17 @@ public final class Session implements Pull.Taker, Credits.Asker {
   private final MachineSpeed speed = new MachineSpeed();
 
   long id;
+
+  /** Of the session that its worker had here when this one began, or 0. */
+  long earlierId;
+
   long heardMs;
   boolean pointedAway;
   boolean retired;
   private long renewedMs = Long.MIN_VALUE / 2;
+
+  /** When that renewal was sent. */
+  private long aliveAtMs = Long.MIN_VALUE / 2;
 
   private int renewEveryMs;
   private int renewWithinMs;
@@ -91,12 +96,12 @@ public final class Session implements Pull.Taker, Credits.Asker {
     if (renewal != null || message.hasHello()) {
       tellPace();
     }
-    if (renewal != null && wasHeldBack(message.getRenewal())) {
-      // A live worker gets the time with this answer, and renews again at once.
-      answers.soon().addRenewalsBuilder().setId(message.getRenewal().getId()).setUnconfirmed(true);
-      renewal = null;
-    } else if (renewal != null || message.hasHello()) {
+    if (renewal != null && message.getRenewal().hasDatedMs()) {
+      renewal.setDate(message.getRenewal().getDatedMs());
+    }
+    if (renewal == null ? message.hasHello() : !renewal.isStale()) {
       renewedMs = heardMs;
+      aliveAtMs = renewal == null ? heardMs : renewal.sentMs();
     }
     if (renewal != null && onRenewal != null) {
       onRenewal.accept(renewal.leases());
@@ -178,16 +183,6 @@ public final class Session implements Pull.Taker, Credits.Asker {
     }
   }
 
-  /**
-   * Its machine may have vanished since. A date far ahead shows nothing either, since the cluster's
-   * time has been set back.
-   */
-  private boolean wasHeldBack(Renewal renewal) {
-    long ageMs = sessions.loop.wallMs() - renewal.getDatedMs();
-    return renewal.hasDatedMs()
-        && (ageMs > sessions.longestDelayMs() || ageMs < -ClusterClock.TOLERANCE_MS);
-  }
-
   private void inquire(Inquiry inquiry) {
     if (inquiries < MOST_INQUIRIES) {
       inquiries++;
@@ -264,7 +259,9 @@ public final class Session implements Pull.Taker, Credits.Asker {
 
   /** A job that is granted later to a machine that has vanished would be requeued too late. */
   long offerLapsesAtMs() {
-    return lapsesAtMs() - Math.max(0, renewWithinMs - renewEveryMs) / 2;
+    return Math.min(
+        lapsesAtMs() - Math.max(0, renewWithinMs - renewEveryMs) / 2,
+        aliveAtMs + sessions.budget.latestStartMs());
   }
 
   private long slackMs() {
@@ -418,9 +415,9 @@ public final class Session implements Pull.Taker, Credits.Asker {
     return offering && !closed && standingOrder == Order.ORDER_RESUME;
   }
 
-  /** It has not missed a renewal. */
-  public boolean isAlive(long nowMs) {
-    return nowMs <= lapsesAtMs();
+  /** It has not missed a renewal, as far as this server has read. */
+  boolean isAlive(long heardUntilMs) {
+    return heardUntilMs <= lapsesAtMs();
   }
 
   /** It was told to take no more jobs, or has said that it will not. */

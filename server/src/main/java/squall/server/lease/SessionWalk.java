@@ -12,14 +12,16 @@ final class SessionWalk {
   static final int IN_SLICE = 2_000;
 
   private final Loop loop;
+  private final ReadingMark reading;
   private final Session[] sessions;
   private final Consumer<Session> visitor;
   private final CompletableFuture<Integer> done = new CompletableFuture<>();
   private int next;
   private int late;
 
-  SessionWalk(Loop loop, Session[] sessions, Consumer<Session> visitor) {
+  SessionWalk(Loop loop, ReadingMark reading, Session[] sessions, Consumer<Session> visitor) {
     this.loop = loop;
+    this.reading = reading;
     this.sessions = sessions;
     this.visitor = visitor;
   }
@@ -31,10 +33,10 @@ final class SessionWalk {
   }
 
   private void visitSlice() {
-    long nowMs = loop.nowMs();
+    long heardUntilMs = reading.heardUntilMs();
     try {
       for (int until = Math.min(sessions.length, next + IN_SLICE); next < until; next++) {
-        if (!sessions[next].isClosed() && sessions[next].isAlive(nowMs)) {
+        if (!sessions[next].isClosed() && sessions[next].isAlive(heardUntilMs)) {
           visitor.accept(sessions[next]);
         } else {
           late++;

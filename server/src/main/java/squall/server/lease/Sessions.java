@@ -30,6 +30,7 @@ import squall.replication.Cluster;
 import squall.server.FrontParts;
 import squall.server.board.Board;
 import squall.server.call.Refusal;
+import squall.server.config.LeaseBudget;
 import squall.server.config.Thresholds;
 import squall.server.dispatch.Dispatcher;
 import squall.server.dispatch.Pull;
@@ -51,11 +52,6 @@ public final class Sessions {
   /** A worker is told of each change, so its wait to share a message grows in steps. */
   private static final int GATHER_STEP_MS = 500;
 
-  /**
-   * Of a renewal that counts. With the default lease and its grace, this makes the promised 60 s.
-   */
-  private static final int LONGEST_DELAY_MS = 20_000;
-
   private static final int SLOTS_TOLD_IN_MS = 5;
   private static final int SWEEP_MS = 1_000;
 
@@ -71,6 +67,8 @@ public final class Sessions {
   final Loop loop;
   final Partitions partitions;
   final Mailbox mailbox;
+  final ReadingMark reading;
+  final LeaseBudget budget;
   final Dispatcher dispatcher;
   final Reports reports;
   final ObjectStore store;
@@ -129,18 +127,20 @@ public final class Sessions {
     loop = parts.loop();
     partitions = parts.partitions();
     mailbox = new Mailbox(loop, partitions.beat());
+    reading = new ReadingMark(loop, mailbox);
     leaseMs = parts.config().leaseMs();
+    budget = new LeaseBudget(leaseMs);
     board = parts.board();
     cluster = parts.cluster();
     overload = new Overload(leaseMs);
-    absentees = new Absentees(loop, parts.cluster(), leaseMs);
+    absentees = new Absentees(loop, parts.cluster(), budget);
     singleLeases = new SingleLeases(loop, absentees);
     thresholds = parts.config().thresholds();
     inboxLimitBytes = parts.config().bufferBytes() / 8;
     dispatcher = new Dispatcher(parts, open::size, this::pullOf);
     store = parts.store();
     reports = new Reports(parts.loop(), parts.partitions(), parts.store());
-    renewer = new Renewer(parts.partitions(), loop, Math.min(2_500, leaseMs / 5));
+    renewer = new Renewer(parts.partitions(), loop, budget, Math.min(2_500, leaseMs / 5));
 
     sliceEnds = new SliceEnds(parts);
     credits =
@@ -198,12 +198,13 @@ public final class Sessions {
 
   /** Whether such a worker may hold leases, though it is not among those {@link #alive}. */
   public boolean mayMiss(Predicate<Hello> wanted) {
-    long nowMs = loop.nowMs();
+    long heardUntilMs = reading.heardUntilMs();
     return absentees.mayInclude(wanted)
         || singleLeases.mayBeHeldBy(wanted)
         || acquisitions.stream().anyMatch(call -> call.mayGetJobsFor(wanted))
         || all()
-            .anyMatch(it -> !it.isAlive(nowMs) && !it.isSafeToStop() && wanted.test(it.hello()));
+            .anyMatch(
+                it -> !it.isAlive(heardUntilMs) && !it.isSafeToStop() && wanted.test(it.hello()));
   }
 
   void add(Session session) {
@@ -211,7 +212,8 @@ public final class Sessions {
     session.heardMs = loop.nowMs();
     open.put(session.id, session);
     listed = null;
-    newestByMachine.put(MachineIds.of(session.hello()), session);
+    Session earlier = newestByMachine.put(MachineIds.of(session.hello()), session);
+    session.earlierId = earlier == null ? 0 : earlier.id;
     count = open.size();
     slots += session.hello().getSlots();
     if (session.hello().getReconnect()) {
@@ -229,7 +231,8 @@ public final class Sessions {
   void remove(Session session) {
     open.remove(session.id);
     listed = null;
-    newestByMachine.remove(MachineIds.of(session.hello()), session);
+    newestByMachine.computeIfPresent(
+        MachineIds.of(session.hello()), (_, newest) -> newestWithout(session, newest));
     sliceEnds.forget(session);
     statusBytes -= session.status().getSerializedSize();
     busySlots -= session.status().getBusySlots();
@@ -244,6 +247,14 @@ public final class Sessions {
     }
   }
 
+  /** A worker that tries a second stream may stay with its first. */
+  private @Nullable Session newestWithout(Session ended, Session newest) {
+    if (newest.earlierId == ended.id) {
+      newest.earlierId = ended.earlierId;
+    }
+    return newest.equals(ended) ? open.get(ended.earlierId) : newest;
+  }
+
   private void noteGone(Session session) {
     if (!session.retired && session.isMeantToGo()) {
       session.retired = true;
@@ -254,10 +265,6 @@ public final class Sessions {
   private boolean savesMustWait() {
     return partitions.areOverwhelmed()
         || (reconnects.holdsAt(loop.nowMs()) && partitions.wasBehindWithin(SWEEP_MS));
-  }
-
-  int longestDelayMs() {
-    return Math.max(LONGEST_DELAY_MS, leaseMs / 3 * 2);
   }
 
   int renewEveryMs() {
@@ -310,8 +317,8 @@ public final class Sessions {
 
   /** Those that have not missed a renewal. */
   public Stream<Session> alive() {
-    long now = loop.nowMs();
-    return open.values().stream().filter(session -> session.isAlive(now));
+    long heardUntilMs = reading.heardUntilMs();
+    return open.values().stream().filter(session -> session.isAlive(heardUntilMs));
   }
 
   /**
@@ -322,14 +329,17 @@ public final class Sessions {
     if (listed == null) {
       listed = open.values().toArray(Session[]::new);
     }
-    return new SessionWalk(loop, listed, visitor).start();
+    return new SessionWalk(loop, reading, listed, visitor).start();
   }
 
   /** Workers that are silent or have lately left unasked. They may just be at another server. */
   public Stream<String> latelyGone() {
     long now = loop.nowMs();
+    long heardUntilMs = reading.heardUntilMs();
     return Stream.concat(
-        all().filter(it -> !it.isAlive(now) && !it.retired).map(it -> it.hello().getWorker()),
+        all()
+            .filter(it -> !it.isAlive(heardUntilMs) && !it.retired)
+            .map(it -> it.hello().getWorker()),
         gone.stream().filter(it -> now - it.atMs < GONE_FOR_MS).map(Gone::worker));
   }
 
@@ -353,6 +363,11 @@ public final class Sessions {
   /** Any thread may ask. */
   public int count() {
     return count;
+  }
+
+  /** How far this server is behind with reading its workers. Any thread may ask. */
+  public long behindMs() {
+    return reading.behindMs();
   }
 
   public boolean areMany() {
@@ -383,10 +398,13 @@ public final class Sessions {
     if (board.anyStalled()) {
       absentees.suspectAnyone();
     }
-    long silentSinceMs = loop.nowMs() - leaseMs;
-    long nowMs = loop.nowMs();
+    if (partitions.isBehindBy(Answers.BEHIND_MS)) {
+      all().forEach(session -> session.answers.explainDelay());
+    }
+    long heardUntilMs = reading.heardUntilMs();
+    long silentSinceMs = heardUntilMs - leaseMs;
     List<Session> late =
-        all().filter(it -> it.heardMs < silentSinceMs || !it.isAlive(nowMs)).toList();
+        all().filter(it -> it.heardMs < silentSinceMs || !it.isAlive(heardUntilMs)).toList();
     for (Session session : late) {
       // A drained machine may be switched off with its stream open.
       noteGone(session);

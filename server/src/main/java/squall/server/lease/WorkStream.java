@@ -47,6 +47,9 @@ final class WorkStream implements StreamObserver<WorkerMessage> {
       call.setOnReadyHandler(this::onReady);
       call.disableAutoRequest();
     }
+    if (sockets != null) {
+      sessions.reading.watch(sockets);
+    }
     readOn();
   }
 

@@ -7,6 +7,7 @@ import squall.core.model.EntryLayout;
 import squall.core.proto.Commands;
 import squall.platform.Loop;
 import squall.replication.ReplicatedStateMachine.Leadership;
+import squall.server.config.LeaseBudget;
 
 /**
  * Advances a partition's lease clock for one term of leadership, by the time in which the leader
@@ -15,8 +16,8 @@ import squall.replication.ReplicatedStateMachine.Leadership;
  * ticks. Some ticks also have the replicas compare their state.
  */
 final class Ticker {
-  /** Time beyond a third of a lease in flight is dropped, since renewals may be dropped too. */
-  private static final int PARTS_OF_LEASE = 3;
+  /** A partition that has applied no tick for this part of a lease is not slow, but out. */
+  private static final int OUTAGE_PARTS_OF_LEASE = 3;
 
   /** The pause between slices of a mass expiry, in which other commands get through. */
   private static final int SLICE_PAUSE_MS = 5;
@@ -30,10 +31,14 @@ final class Ticker {
   /** Even one that is late is spread over this long, so that renewals get through. */
   private static final int SHORTEST_EXPIRY_MS = 500;
 
-  /** A worker that has waited this long to get in shows that the server is in a rush. */
+  /** About what a slice of a gentle mass expiry takes. */
+  private static final int GENTLE_SLICE_MS = 150;
+
+  /** Workers that are kept waiting for this long may not be able to renew. */
   private static final int RUSH_WAIT_MS = 1_000;
 
-  private static final int GRACE_PARTS_OF_LEASE = 3;
+  /** The doubt lasts this much longer, as those who gave up are soon back. */
+  private static final int DOUBT_PARTS_OF_LEASE = 3;
 
   private static final int TICKS_IN_CHECK = 5;
 
@@ -48,7 +53,7 @@ final class Ticker {
   private final Loop loop;
   private final String server;
   private final int leaseMs;
-  private final int maxUnansweredMs;
+  private final LeaseBudget budget;
   private final int ticksInCheck;
   private final LongSupplier workersWaitMs;
   private long ticks;
@@ -58,6 +63,16 @@ final class Ticker {
   private long dueMs;
   private long countedMs;
   private int unansweredMs;
+
+  /** Of that, what has been counted since a tick was last applied. */
+  private int sinceAnswerMs;
+
+  /**
+   * What its election took, which leases near their end were spared, and until when that counts.
+   */
+  private int unledMs;
+
+  private long unledCountsUntilMs;
   private int unansweredSlices;
   private long commitMs;
 
@@ -78,7 +93,7 @@ final class Ticker {
     this.server = server;
     this.leaseMs = leaseMs;
     this.workersWaitMs = workersWaitMs;
-    maxUnansweredMs = leaseMs / PARTS_OF_LEASE;
+    budget = new LeaseBudget(leaseMs);
     ticksInCheck = Math.max(TICKS_IN_CHECK, TICKS_IN_CHECK * partitions / PARTITIONS_CHECKED);
   }
 
@@ -86,8 +101,9 @@ final class Ticker {
   void start() {
     wake();
     if (running) {
-      int unledMs = (int) Math.min(leaseMs, leadership.unledMs());
-      propose(Commands.newBuilder().setTickMs(0).setUnledMs(unledMs));
+      unledMs = (int) Math.min(leaseMs, leadership.unledMs());
+      unledCountsUntilMs = loop.nowMs() + leaseMs;
+      propose(Commands.newBuilder().setTickMs(0).setUnledMs(unledMs).setGraceMs(graceMs()));
     }
   }
 
@@ -132,7 +148,8 @@ final class Ticker {
 
   private void tick() {
     long majorityMs = leadership.majorityMs();
-    int elapsedMs = (int) Math.min(maxUnansweredMs - unansweredMs, majorityMs - countedMs);
+    int elapsedMs =
+        (int) Math.min(leaseMs / OUTAGE_PARTS_OF_LEASE - sinceAnswerMs, majorityMs - countedMs);
     countedMs = majorityMs;
     planNext();
     if (running && !stopped && elapsedMs > 0) {
@@ -173,6 +190,7 @@ final class Ticker {
   private void propose(Commands.Builder tick) {
     int elapsedMs = tick.setWallMs(loop.wallMs()).setLeaseMs(leaseMs).getTickMs();
     unansweredMs += elapsedMs;
+    sinceAnswerMs += elapsedMs;
     long sentMs = loop.nowMs();
     leadership.propose(
         EntryLayout.encode(tick.build(), List.of()),
@@ -181,6 +199,7 @@ final class Ticker {
 
   private void answered(int elapsedMs, long tookMs) {
     unansweredMs -= elapsedMs;
+    sinceAnswerMs = 0;
     commitMs = tookMs;
     if (!partition.hasOverdue()) {
       caughtUpMs = loop.nowMs();
@@ -191,15 +210,23 @@ final class Ticker {
   }
 
   /**
-   * Workers that wait to get in cannot renew, and those that gave up are soon back. They try every
-   * server in turn, so this one's line speaks for all.
+   * Workers that wait to get in, or to be heard, cannot renew. They try every server, so this one
+   * speaks for all. They get what is left of the budget.
    */
   private int graceMs() {
-    int graceMs = leaseMs / GRACE_PARTS_OF_LEASE;
+    long now = loop.nowMs();
     if (workersWaitMs.getAsLong() >= RUSH_WAIT_MS) {
-      graceUntilMs = loop.nowMs() + graceMs;
+      graceUntilMs = now + leaseMs / DOUBT_PARTS_OF_LEASE;
     }
-    return loop.nowMs() < graceUntilMs ? graceMs : 0;
+    if (now >= graceUntilMs) {
+      return 0;
+    }
+    long twoCommitsMs = 2 * Math.max(commitMs, unansweredMs);
+    long slicesMs =
+        Math.min(
+            leaseMs / GENTLE_PARTS_OF_LEASE, (long) GENTLE_SLICE_MS * partition.slicesDueIn(0));
+    return budget.graceMs(
+        Math.max(twoCommitsMs, slicesMs) + (now < unledCountsUntilMs ? unledMs : 0));
   }
 
   private boolean isGentle() {

@@ -17,13 +17,24 @@ final class CommandBatch {
   /** No other shipment has it. */
   final long id;
 
-  CommandBatch(long sentMs, long id) {
+  /** It has only renewals, and went although all places for entries were taken. */
+  final boolean outOfTurn;
+
+  /** It has been in flight for longer than callers wait. */
+  boolean late;
+
+  CommandBatch(long sentMs, long id, boolean outOfTurn) {
+    this.outOfTurn = outOfTurn;
     this.sentMs = sentMs;
     this.id = id;
   }
 
   boolean hasGrants() {
     return contents.stream().anyMatch(waiting -> waiting.command instanceof GrantJobs);
+  }
+
+  boolean hasAbandonedGrants() {
+    return contents.stream().anyMatch(it -> it.abandoned && it.command instanceof GrantJobs);
   }
 
   /** The board must show what a grant or an action did by the time that it is answered. */
@@ -37,15 +48,21 @@ final class CommandBatch {
     return false;
   }
 
-  ByteString encode(Commands.Builder commands) {
+  /** Renewals that are older than {@code forgivenMs} are marked as late by the rest. */
+  ByteString encode(Commands.Builder commands, int forgivenMs) {
     EntryLayout.Writer shipment = new EntryLayout.Writer();
+    int renewals = 0;
     for (Waiting waiting : contents) {
       switch (waiting.command) {
         case ReportRun run -> {
           run.addTo(shipment);
           run.savers.intStream().forEach(commands::addSavers);
         }
-        case CommandGroup run -> run.addTo(shipment);
+        case RenewalRun run -> {
+          run.addTo(shipment);
+          run.markLate(sentMs - forgivenMs, renewals, commands);
+          renewals += run.count();
+        }
         case GrantJobs(var grant, _) -> commands.addGrants(grant).setShipment(id);
         case Ask ask -> commands.addOrders(ask.order());
       }
@@ -73,6 +90,8 @@ final class CommandBatch {
           run.answered(replies::getSaves, save, waiting);
           save += run.count();
         }
+        case GrantJobs _ when waiting.abandoned -> grant++;
+        case Ask _ when waiting.abandoned -> order++;
         case GrantJobs jobs -> jobs.reply().answered(replies.getGrants(grant++));
         case Ask ask -> ask.reply().answered(replies.getOrders(order++));
       }

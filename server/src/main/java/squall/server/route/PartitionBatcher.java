@@ -18,13 +18,28 @@ import squall.replication.TimeStanding;
 import squall.server.call.Calls;
 import squall.server.call.Refusal;
 import squall.server.config.FrontConfig;
+import squall.server.config.LeaseBudget;
 
 /**
  * Gathers one server's commands for one partition into log entries, on the server's {@link Linger}.
  * One loop owns it.
+ *
+ * <p>An entry keeps its place until it is answered or lost, however slow the partition is. So no
+ * more work is in the log than the places allow, and none is there twice. Only callers are told
+ * sooner, that the outcome is unknown.
  */
 final class PartitionBatcher {
+  /** How long an entry may wait for a leader, and when it is first asked after. */
   private static final int ENTRY_TIMEOUT_MS = 3_000;
+
+  /** By then an entry that is lost, or that found no leader, has come back. */
+  private static final int LATE_MS = ENTRY_TIMEOUT_MS + 300;
+
+  /** Renewals wait no longer for a place, or the lease clock's ticks would pass them in the log. */
+  private static final int OUT_OF_TURN_MS = 1_000;
+
+  /** While there is a leader. A worker would only send them again. */
+  private static final int RESULT_TIMEOUT_MS = 15_000;
 
   /** Long enough to outlast an election. A command that has waited this long is not sent. */
   private static final int COMMAND_TIMEOUT_MS = 4_000;
@@ -50,6 +65,7 @@ final class PartitionBatcher {
   private final Cluster cluster;
   private final Loop loop;
   private final FrontConfig config;
+  private final int forgivenMs;
   private final Linger beat;
   private final Timetable timetable;
   private final Buffers buffers;
@@ -62,6 +78,7 @@ final class PartitionBatcher {
   /** The last entry found no leader to take it. */
   boolean leaderless;
 
+  private int placesTaken;
   private long lastSentMs;
   private long hintsAskedMs;
   private long lastTookMs;
@@ -85,6 +102,7 @@ final class PartitionBatcher {
     this.cluster = cluster;
     this.loop = loop;
     this.config = config;
+    forgivenMs = new LeaseBudget(config.leaseMs()).forgivenMs();
     this.hints = hints;
     long percent = config.bufferBytes() / cluster.partitions() / 100;
     lines =
@@ -163,11 +181,42 @@ final class PartitionBatcher {
     long now = loop.nowMs();
     distanceMs = cluster.distanceMs(partition);
     dropOverdue(now);
+    if (hasEntryOlderThan(LATE_MS)) {
+      inFlight.stream().filter(it -> now - it.sentMs > LATE_MS).toList().forEach(this::onLate);
+    }
+    Waitlist renewals = line(Traffic.RENEWALS);
+    Waiting first = renewals.first();
+    if (first != null && now - first.arrivedMs >= OUT_OF_TURN_MS && !hasFreePlace()) {
+      ship(List.of(renewals), true);
+    }
     if (stalled()) {
       hints.stalled(partition);
       Waitlist grants = line(Traffic.GRANTS);
       for (Waiting grant; (grant = grants.takeIf(_ -> true)) != null; ) {
         grant.giveUp("it is slow");
+      }
+    }
+  }
+
+  /**
+   * Keeps new work to what the partition applies in time. Otherwise its log would fill with entries
+   * whose callers have gone, and renewals and the lease clock would wait behind them.
+   */
+  private void onLate(CommandBatch shipment) {
+    long now = loop.nowMs();
+    slowAtMs = now;
+    lastTookMs = Math.max(lastTookMs, now - shipment.sentMs);
+    if (!shipment.late) {
+      shipment.late = true;
+      lines.forEach(Waitlist::narrow);
+    }
+    for (Waiting sent : shipment.contents) {
+      if (!sent.abandoned
+          && !(sent.command instanceof CommandGroup)
+          && (isOverdue(sent, now) || !sent.command.repeatable())) {
+        sent.abandoned = true;
+        sent.maybeApplied = true;
+        sent.giveUp("it is too far behind");
       }
     }
   }
@@ -218,13 +267,18 @@ final class PartitionBatcher {
     return !inFlight.isEmpty() && loop.nowMs() - inFlight.getFirst().sentMs > ms;
   }
 
-  private static boolean isOverdue(Waiting waiting, long now) {
-    return now - waiting.arrivedMs > COMMAND_TIMEOUT_MS;
+  private boolean isOverdue(Waiting waiting, long now) {
+    boolean mayWait = waiting.command.traffic() == Traffic.RESULTS && !leaderless;
+    return now - waiting.arrivedMs > (mayWait ? RESULT_TIMEOUT_MS : COMMAND_TIMEOUT_MS);
+  }
+
+  private boolean hasFreePlace() {
+    return placesTaken < beat.entriesInFlight(distanceMs);
   }
 
   /** Makes sure that an entry leaves no later than this line wants one to. */
   private void plan(Waitlist line, long now) {
-    if (!line.canSend() || inFlight.size() >= beat.entriesInFlight(distanceMs)) {
+    if (!line.canSend() || !hasFreePlace()) {
       return;
     }
     long dueMs =
@@ -234,7 +288,7 @@ final class PartitionBatcher {
     long atMs = Math.max(dueMs, pausedUntilMs);
     if (atMs < sendAtMs) {
       sendAtMs = atMs;
-      timetable.at(atMs, () -> ship(atMs));
+      timetable.at(atMs, () -> shipAsPlanned(atMs));
     }
   }
 
@@ -245,19 +299,24 @@ final class PartitionBatcher {
     }
   }
 
-  private void ship(long plannedMs) {
+  private void shipAsPlanned(long plannedMs) {
     if (plannedMs != sendAtMs) {
       return;
     }
     dropOverdue(loop.nowMs());
     sendAtMs = Long.MAX_VALUE;
-    CommandBatch shipment = new CommandBatch(loop.nowMs(), loop.random().nextLong());
-    lines.forEach(line -> line.load(shipment.contents));
+    ship(lines, false);
+  }
+
+  private void ship(List<Waitlist> from, boolean outOfTurn) {
+    CommandBatch shipment = new CommandBatch(loop.nowMs(), loop.random().nextLong(), outOfTurn);
+    from.forEach(line -> line.load(shipment.contents));
     if (shipment.contents.isEmpty()) {
       return;
     }
     lastSentMs = shipment.sentMs;
     inFlight.add(shipment);
+    placesTaken += outOfTurn ? 0 : 1;
     if (cluster.timeStanding() == TimeStanding.UNCHECKED && !cluster.leadsHere(partition)) {
       // It would wait for a leader, and arrive dated by a clock that may be wrong.
       arrived(shipment, new Answer.Refused("this server has yet to hear from another"));
@@ -269,9 +328,9 @@ final class PartitionBatcher {
       hintsAskedMs = shipment.sentMs;
       commands.setHintsSince(hints.version(partition));
     }
-    cluster.propose(
+    cluster.proposePatiently(
         partition,
-        shipment.encode(commands),
+        shipment.encode(commands, forgivenMs),
         timeoutMs(shipment),
         loop,
         answer -> arrived(shipment, answer));
@@ -284,6 +343,7 @@ final class PartitionBatcher {
 
   private void arrived(CommandBatch shipment, Answer answer) {
     inFlight.remove(shipment);
+    placesTaken -= shipment.outOfTurn ? 0 : 1;
     shipment.contents.forEach(sent -> line(sent.command.traffic()).returned(sent));
     lastTookMs = loop.nowMs() - shipment.sentMs;
     if (lastTookMs > STALLED_MS) {
@@ -296,6 +356,9 @@ final class PartitionBatcher {
         Replies replies = Codecs.parse(Replies.parser(), bytes);
         hints.heard(partition, replies.getHints());
         shipment.deliver(replies);
+        if (shipment.hasAbandonedGrants()) {
+          recall(shipment.id);
+        }
       }
       case Answer.Refused(String reason) -> retry(shipment, false, reason);
       case Answer.Unknown(String reason) -> retry(shipment, true, reason);
@@ -303,10 +366,7 @@ final class PartitionBatcher {
     planAll();
   }
 
-  /**
-   * Keeps new work to what the partition applies in time. Otherwise its log would fill with entries
-   * whose callers have gone, and renewals and the lease clock would wait behind them.
-   */
+  /** An entry that timed out may still be in the log, like one that is late. */
   private void pace(CommandBatch shipment, Answer answer) {
     if (answer instanceof Answer.Unknown && lastTookMs >= ENTRY_TIMEOUT_MS) {
       lines.forEach(Waitlist::narrow);
@@ -328,6 +388,9 @@ final class PartitionBatcher {
       recall(shipment.id);
     }
     for (Waiting waiting : shipment.contents.reversed()) {
+      if (waiting.abandoned) {
+        continue;
+      }
       waiting.maybeApplied |= maybeApplied;
       PartitionCommand command = waiting.command;
       if (isOverdue(waiting, now) || (waiting.maybeApplied && !command.repeatable())) {

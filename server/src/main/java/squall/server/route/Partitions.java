@@ -114,6 +114,11 @@ public final class Partitions {
     return links.stream().anyMatch(link -> !link.leaderless && link.slowAtMs > loop.nowMs() - ms);
   }
 
+  /** Whether an entry has been in flight for so long. */
+  public boolean isBehindBy(int ms) {
+    return links.stream().anyMatch(link -> link.hasEntryOlderThan(ms));
+  }
+
   /** Whether entries take far longer just now than they can, as behind a disk at its limit. */
   public boolean areQueueing() {
     return entryMs > Math.max(QUEUEING_MS, 2 * quickestMs);

@@ -4,6 +4,9 @@ import squall.api.LeaseRef;
 
 /** Hears what became of the leases in a renewal, on the front's loop. */
 public interface RenewalListener {
+  /** When its holder was last known to be alive, by the loop's clock. */
+  long sentMs();
+
   void lost(LeaseRef lease);
 
   void reprioritized(LeaseRef lease);

@@ -1,5 +1,6 @@
 package squall.server.route;
 
+import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -7,6 +8,7 @@ import squall.api.EndOrder;
 import squall.api.LeaseRef;
 import squall.core.model.EntryLayout;
 import squall.core.model.FlatLeases;
+import squall.core.proto.Commands;
 import squall.core.proto.Replies;
 import squall.server.call.Refusal;
 
@@ -17,6 +19,7 @@ final class RenewalRun extends CommandGroup {
 
   private final List<RenewalListener> listeners = new ArrayList<>();
   private int senders;
+  private long oldestSentMs = Long.MAX_VALUE;
 
   RenewalRun(Buffers buffers) {
     super(buffers);
@@ -25,7 +28,10 @@ final class RenewalRun extends CommandGroup {
   void add(long batch, int index, int epoch, RenewalListener listener) {
     records = buffers.withRoom(records, FlatLeases.BYTES);
     FlatLeases.put(records, batch, index, epoch);
-    senders += !listeners.isEmpty() && listeners.getLast().equals(listener) ? 0 : 1;
+    if (listeners.isEmpty() || !listeners.getLast().equals(listener)) {
+      senders++;
+      oldestSentMs = Math.min(oldestSentMs, listener.sentMs());
+    }
     listeners.add(listener);
   }
 
@@ -46,6 +52,26 @@ final class RenewalRun extends CommandGroup {
   @Override
   void addTo(EntryLayout.Writer shipment) {
     shipment.add(EntryLayout.Section.RENEWALS, records);
+  }
+
+  /** Marks those sent before a time. In the shipment, these begin at {@code from}. */
+  void markLate(long onTimeFromMs, int from, Commands.Builder commands) {
+    if (oldestSentMs >= onTimeFromMs) {
+      return;
+    }
+    for (int first = 0, end = 0; first < count(); first = end) {
+      long sentMs = listeners.get(first).sentMs();
+      while (end < count() && listeners.get(end).sentMs() == sentMs) {
+        end++;
+      }
+      if (sentMs < onTimeFromMs) {
+        commands
+            .addLateRenewalsBuilder()
+            .setFirst(from + first)
+            .setCount(end - first)
+            .setMs(Ints.saturatedCast(onTimeFromMs - sentMs));
+      }
+    }
   }
 
   /** The replies' positions count through the shipment, in which these begin at {@code from}. */

@@ -15,6 +15,9 @@ final class Waiting {
   /** It was in an entry whose fate is unknown. */
   boolean maybeApplied;
 
+  /** Its sender has been told that, and gets no other answer. */
+  boolean abandoned;
+
   Waiting(PartitionCommand command, long arrivedMs) {
     this.command = command;
     this.bytes = command.bytes();

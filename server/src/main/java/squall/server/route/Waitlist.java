@@ -20,7 +20,7 @@ final class Waitlist {
   private int unanswered;
   private int lastBytes;
 
-  /** The most commands that may be in flight. It has no bound until an entry times out. */
+  /** The most commands that may be in flight. It has no bound until an entry is late. */
   private int window = Integer.MAX_VALUE;
 
   Waitlist(Traffic traffic, long limitBytes) {
@@ -114,7 +114,7 @@ final class Waitlist {
     unanswered--;
   }
 
-  /** An entry has timed out. It may still be in the log, though it no longer counts here. */
+  /** An entry is late, or has timed out. */
   void narrow() {
     window = traffic.narrowestWindow();
   }

@@ -27,8 +27,8 @@ public final class BucketLink {
   private static final int SIGNED_ON_THE_LOOP = 4;
   private static final int KEYS_FRESH_MS = 1_000;
 
-  /** Each takes a thread. */
-  private static final int REQUESTS_AT_ONCE = 128;
+  /** Each takes a thread and a file. */
+  public static final int REQUESTS_AT_ONCE = 128;
 
   /** What is done with a bucket. It may block. */
   public interface Request<T> {

@@ -18,6 +18,9 @@ import squall.server.call.Calls;
 
 /** Posts events, signed as Standard Webhooks lays down. It follows no redirect. */
 public final class HttpPoster implements Poster {
+  /** Connections that are kept for a next post. */
+  public static final int MOST_IDLE = 32;
+
   private static final int TIMEOUT_S = 10;
 
   private final Supplier<HttpClient> client =
@@ -28,6 +31,8 @@ public final class HttpPoster implements Poster {
   /** Receivers refuse an event whose date is far off. Any thread reads the clock. */
   public HttpPoster(LongSupplier wallMs) {
     this.wallMs = wallMs;
+    // The JDK has no other way to say it, and reads this when its first client is made.
+    System.setProperty("jdk.httpclient.connectionPoolSize", Integer.toString(MOST_IDLE));
   }
 
   /** The first one loads the client and the system's certificates, which takes a while. */

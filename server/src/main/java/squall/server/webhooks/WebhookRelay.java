@@ -24,7 +24,7 @@ import squall.server.call.Calls;
 public final class WebhookRelay {
   private static final int LOOK_EVERY_MS = 500;
 
-  /** Bounds the sockets that one silent receiver can hold. */
+  /** Bounds the events that wait for one silent receiver. */
   private static final int PAGES_FOR_A_WEBHOOK = 2;
 
   private record Line(int partition, String webhook) {}

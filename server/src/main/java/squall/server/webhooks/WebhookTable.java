@@ -33,7 +33,7 @@ public record WebhookTable(FrontParts parts) {
   /** The setting's key, which carries the version of its format. */
   public static final String SETTING = "webhooks.1";
 
-  private static final int MOST = 64;
+  static final int MOST = 64;
   private static final int URL_CHARS = 2_048;
   private static final String SECRET_PREFIX = "whsec_";
 

@@ -48,7 +48,7 @@ class DrainsTest {
     fleet.submit(job("q", FOR_EVER_MS), 2);
     cluster.advance(1_000);
     assertThat(zone("a").getUnaccounted()).as("the servers have just started").isTrue();
-    cluster.advance(40_000);
+    cluster.advance(60_000);
     assertThat(zone("a").getUnaccounted()).isFalse();
 
     silent.vanish();
@@ -58,7 +58,9 @@ class DrainsTest {
     assertThat(zone("b").getUnaccounted()).isFalse();
     cluster.advance(27_000);
     assertThat(zone("a").getUnaccounted()).as("its stream is closed").isTrue();
-    cluster.advance(5_000);
+    cluster.advance(16_000);
+    assertThat(zone("a").getUnaccounted()).as("a grace may have kept its leases").isTrue();
+    cluster.advance(14_000);
     assertThat(zone("a").getUnaccounted()).isFalse();
   }
 

@@ -33,6 +33,7 @@ import squall.api.Verb;
 import squall.api.Webhook;
 import squall.platform.Loop;
 import squall.server.TestCluster;
+import squall.server.webhooks.RationedPoster;
 
 class WebhooksTest {
   private static final int SKIP = 77;
@@ -161,6 +162,25 @@ class WebhooksTest {
     assertThat(posted.keys())
         .containsAll(ofLive.stream().map(id -> id + "_ended").toList())
         .hasSizeBetween(501, 532);
+  }
+
+  @Test
+  void manySilentReceiversHoldNoMoreSocketsThanAreSetAside() {
+    List<String> ofLive = List.of();
+    for (int number = 0; number <= 20; number++) {
+      String webhook = number < 20 ? "silent-" + number : "ci";
+      if (number < 20) {
+        add(webhook, "http://127.0.0.1/");
+      }
+      var jobs = Collections.nCopies(100, job("true").setNotify(webhook).build());
+      ofLive = desk.submit(SubmitRequest.newBuilder().addAllJobs(jobs));
+    }
+    desk.act(Verb.VERB_CANCEL, queue("default"));
+    cluster.advance(5_000);
+
+    assertThat(posted.keys())
+        .containsAll(ofLive.stream().map(id -> id + "_ended").toList())
+        .hasSizeLessThanOrEqualTo(ofLive.size() + 3 * RationedPoster.MOST_OPEN);
   }
 
   @Test

@@ -23,6 +23,7 @@ import squall.api.Lease;
 import squall.api.LeaseRef;
 import squall.api.LeaseRequest;
 import squall.api.RenewRequest;
+import squall.api.Renewal;
 import squall.api.RenewalAnswer;
 import squall.api.ServerMessage;
 import squall.api.SubmitRequest;
@@ -124,6 +125,76 @@ final class SlowPartitionTest {
     assertThat(heard)
         .extracting(RenewalAnswer::getId, RenewalAnswer::getUnconfirmed)
         .containsExactly(tuple(1L, true), tuple(1L, false), tuple(2L, true));
+  }
+
+  @Test
+  void resultsWaitForASlowPartitionAndEnterItsLogOnce() {
+    List<ServerMessage> heard = new ArrayList<>();
+    StreamObserver<WorkerMessage> stream = greet(heard::add);
+    cluster.partition(0).setCommitMs(9_000);
+    for (int id = 0; id < 20; id++) {
+      WorkerMessage.Builder message = WorkerMessage.newBuilder();
+      Lease lease = leases.get(id);
+      message
+          .addReportsBuilder()
+          .setId(id)
+          .getCompleteBuilder()
+          .setId(lease.getJobId())
+          .setEpoch(1);
+      stream.onNext(message.build());
+      cluster.advance(200);
+    }
+    assertThat(heard).as("why it waits").anyMatch(ServerMessage::getBehind);
+    cluster.advance(20_000);
+
+    assertThat(heard).flatMap(ServerMessage::getRejectedList).isEmpty();
+    assertThat(heard).flatMap(ServerMessage::getAcceptedList).hasSize(20);
+    assertThat(cluster.partition(0).finishes()).hasSize(20);
+    stream.onCompleted();
+  }
+
+  @Test
+  void aRenewalDoesNotWaitForTheEntriesThatAreInFlight() {
+    List<RenewalAnswer> heard = new ArrayList<>();
+    StreamObserver<WorkerMessage> stream = greet(it -> heard.addAll(it.getRenewalsList()));
+    cluster.partition(0).setCommitMs(20_000);
+    for (int id = 1; id <= 6; id++) {
+      WorkerMessage.Builder message = WorkerMessage.newBuilder();
+      String job = leases.get(id).getJobId();
+      message.getRenewalBuilder().setId(id).addLeasesBuilder().setJobId(job).setEpoch(1);
+      stream.onNext(message.build());
+      cluster.advance(500);
+    }
+    cluster.advance(22_000);
+    stream.onNext(WorkerMessage.newBuilder().setRenewal(Renewal.newBuilder().setId(7)).build());
+    cluster.advance(100);
+
+    assertThat(heard)
+        .filteredOn(answer -> !answer.getUnconfirmed())
+        .extracting(RenewalAnswer::getId)
+        .containsExactly(1L, 2L, 3L, 4L, 5L, 6L, 7L);
+  }
+
+  @Test
+  void singleCallsAreToldInSecondsThatTheOutcomeIsUnknown() {
+    cluster.partition(0).setCommitMs(15_000);
+    JobSpec job = JobSpec.newBuilder().addCommand("test").build();
+    CompletableFuture<?> submission =
+        cluster.start(
+            cluster.front(0).jobs()::submit, SubmitRequest.newBuilder().addJobs(job).build());
+    CompletableFuture<?> save = saveAll().getFirst();
+    cluster.advance(7_100);
+
+    assertThat(List.of(submission, save))
+        .extracting(call -> Status.fromThrowable(call.exceptionNow()).getCode())
+        .containsOnly(Status.Code.UNAVAILABLE);
+  }
+
+  private StreamObserver<WorkerMessage> greet(Consumer<ServerMessage> listener) {
+    StreamObserver<WorkerMessage> stream = service.work(listening(listener));
+    stream.onNext(
+        WorkerMessage.newBuilder().setHello(ToyMachine.hello("w", JOBS).setProtocol(3)).build());
+    return stream;
   }
 
   @Test

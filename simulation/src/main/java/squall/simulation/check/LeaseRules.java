@@ -24,6 +24,7 @@ import squall.core.command.Finishes;
 import squall.core.model.EncodedLeases;
 import squall.core.model.FlatLeases;
 import squall.core.model.JobId;
+import squall.core.model.RenewalDelays;
 import squall.core.model.Shipment;
 import squall.core.proto.Commands;
 import squall.core.proto.Finish;
@@ -60,9 +61,18 @@ final class LeaseRules {
 
   private record Held(JobId job, int epoch) {}
 
-  /** {@code shipment} is that of its grant, or 0 once it has been renewed. */
+  /**
+   * @param shipment that of its grant, or 0 once it has been renewed
+   * @param lateMs how much less than a whole lease the renewal is worth
+   */
   private record Renewed(
-      int nextTick, long atWorkingMs, long atCalmMs, long shipment, long grantedMs, long atMs) {}
+      int nextTick,
+      long atWorkingMs,
+      long atCalmMs,
+      long shipment,
+      long grantedMs,
+      long atMs,
+      long lateMs) {}
 
   private final World world;
   private final Trace trace;
@@ -195,10 +205,13 @@ final class LeaseRules {
   private void renewals(Shipment shipment, Replies replies) {
     Set<Integer> lost = new HashSet<>(replies.getLostList());
     FlatLeases renewals = shipment.renewals();
+    RenewalDelays delays = new RenewalDelays(shipment);
     for (int i = 0; i < renewals.count(); i++) {
+      int lateMs = delays.msAt(i);
+      trace.count("late renewals", lateMs > 0 ? 1 : 0);
       Held lease = new Held(renewals.job(i), renewals.epoch(i));
       boolean isLive =
-          live.computeIfPresent(lease, (_, last) -> renewedNow(0, last.grantedMs)) != null;
+          live.computeIfPresent(lease, (_, last) -> renewedAgain(last, lateMs)) != null;
       if (isLive && lost.contains(i)) {
         trace.fail(Check.LEASE_LASTS, lease + " is live, but was called lost.", null);
       } else if (!isLive && !lost.contains(i)) {
@@ -207,9 +220,15 @@ final class LeaseRules {
     }
   }
 
-  private Renewed renewedNow(long shipment, long grantedMs) {
+  /** A late renewal never shortens a lease. */
+  private Renewed renewedAgain(Renewed last, long lateMs) {
+    long spentMs = last.lateMs + workingMs - last.atWorkingMs;
+    return renewedNow(0, last.grantedMs, Math.min(lateMs, spentMs + inFlightMs));
+  }
+
+  private Renewed renewedNow(long shipment, long grantedMs, long lateMs) {
     return new Renewed(
-        ticksProposedMs.size(), workingMs, calmMs, shipment, grantedMs, world.nowMs());
+        ticksProposedMs.size(), workingMs, calmMs, shipment, grantedMs, world.nowMs(), lateMs);
   }
 
   private void checkpoints(Shipment shipment, Replies replies) {
@@ -279,7 +298,7 @@ final class LeaseRules {
     Held lease = new Held(truth.parse(granted.getJobId()), granted.getEpoch());
     int before = requireNonNullElse(lastEpochs.put(lease.job, lease.epoch), 0);
     boolean clashes =
-        live.put(lease, renewedNow(shipment, world.nowMs())) != null
+        live.put(lease, renewedNow(shipment, world.nowMs(), 0)) != null
             || live.containsKey(new Held(lease.job, before));
     trace.require(!clashes, Check.ONE_RESULT, "%s was granted while another was live.", lease);
     trace.require(lease.epoch > before, Check.ONE_RESULT, "%s follows epoch %d.", lease, before);
@@ -331,7 +350,7 @@ final class LeaseRules {
     trace.count("leases that ran out", 1);
     trace.note("%s ran out", lease);
     trace.require(
-        lastedMs >= leaseMs - inFlightMs || lastedFromItsArrival(renewed),
+        lastedMs >= leaseMs - renewed.lateMs - inFlightMs || lastedFromItsArrival(renewed),
         Check.LEASE_LASTS,
         "%s ran out after %d ms, outages aside.",
         lease,
@@ -357,7 +376,8 @@ final class LeaseRules {
   /** However slowly its renewal was committed. A tick counts the time before its proposal. */
   private boolean lastedFromItsArrival(Renewed renewed) {
     return renewed.nextTick < ticksProposedMs.size()
-        && workingMs - ticksProposedMs.get(renewed.nextTick) >= leaseMs - Partition.TICK_MS;
+        && workingMs - ticksProposedMs.get(renewed.nextTick)
+            >= leaseMs - renewed.lateMs - Partition.TICK_MS;
   }
 
   /** A failure may reach its sweep's limit, and so cancel other jobs. */

@@ -47,7 +47,7 @@ public final class ServerProcess {
             setup.partitions(),
             setup.leaseMs(),
             this::isDiskShort,
-            server::workersWaitMs,
+            this::workersWaitMs,
             stage.audit().comparisons(config.self()));
     node = Node.start(platform, config, stage.audit().watch(config.self(), machines));
     node.setDiskReserve(RESERVE_BYTES);
@@ -129,6 +129,10 @@ public final class ServerProcess {
   void resetConnections() {
     Status reset = Status.UNAVAILABLE.withDescription("The connection was reset.");
     List.copyOf(calls).forEach(call -> call.end(reset.asRuntimeException()));
+  }
+
+  private long workersWaitMs() {
+    return Math.max(server.entrance().waitMs(), isListening() ? front.join().workersWaitMs() : 0);
   }
 
   private boolean isDiskShort() {

@@ -118,6 +118,7 @@ public final class SimLink implements ServerTransport {
     private @Nullable ServerProcess process;
     private @Nullable ServerEnd<ServerMessage> serverEnd;
     private @Nullable StreamObserver<WorkerMessage> service;
+    private boolean carriedReports;
     private boolean closed;
 
     Connection(Listener listener) {
@@ -132,12 +133,15 @@ public final class SimLink implements ServerTransport {
         return;
       }
       admission.shut();
-      server.shakeHands(
-          () -> !closed,
-          () -> {
-            accept(server.process());
-            admission.open();
-          });
+      server
+          .entrance()
+          .enter(
+              () -> !closed,
+              () -> {
+                accept(server.process());
+                admission.open();
+              },
+              () -> accept(null));
     }
 
     private void accept(@Nullable ServerProcess found) {
@@ -162,6 +166,7 @@ public final class SimLink implements ServerTransport {
     @Override
     public void send(WorkerMessage message) {
       renewals += message.hasRenewal() ? 1 : 0;
+      carriedReports |= message.getReportsCount() > 0;
       tap.sent(message, stage.nowMs());
       toServer(
           () -> {
@@ -175,7 +180,9 @@ public final class SimLink implements ServerTransport {
     public void close() {
       if (!closed) {
         closed = true;
-        tap.streamEnded();
+        if (carriedReports) {
+          tap.streamEnded();
+        }
         toServer(
             () -> {
               if (serverEnd != null) {

@@ -2,11 +2,8 @@ package squall.simulation.cluster;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import squall.platform.KeyValueStore;
 import squall.platform.Platform;
@@ -28,18 +25,15 @@ public final class SimServer {
   private final Stage stage;
   private final Host host;
   private final NodeConfig config;
+  private final Entrance entrance;
   private @Nullable ServerProcess last;
   private long downUntilMs;
   private boolean mayBeDamaged;
-  private final Deque<Handshake> line = new ArrayDeque<>();
-  private int handshakeMs;
-  private boolean isShakingHands;
-
-  private record Handshake(BooleanSupplier isAwaited, Runnable done, long cameMs) {}
 
   SimServer(Stage stage, NodeConfig config) {
     this.stage = stage;
     this.config = config;
+    entrance = new Entrance(stage);
     host = stage.world().addHost(config.self());
     host.setCores(stage.between(1, 3));
   }
@@ -99,39 +93,15 @@ public final class SimServer {
     host.setCrowding(loop -> LIGHT_LOOPS.contains(loop) ? waitMs / 10 : waitMs);
   }
 
-  /** From now on new streams get in one at a time, and each takes this long. */
-  public void setHandshakeMs(int ms) {
-    handshakeMs = ms;
+  /**
+   * Each task takes this long, but on the lightest loops. So work may come faster than it is done.
+   */
+  public void slowDown(int taskMicros) {
+    host.setTaskCosts(loop -> LIGHT_LOOPS.contains(loop) ? 0 : taskMicros);
   }
 
-  /** As in a real server's rush, the newest goes first, and one that was given up costs nothing. */
-  void shakeHands(BooleanSupplier isAwaited, Runnable done) {
-    if (handshakeMs == 0) {
-      done.run();
-      return;
-    }
-    line.push(new Handshake(isAwaited, done, stage.nowMs()));
-    if (!isShakingHands) {
-      shakeNext();
-    }
-  }
-
-  long workersWaitMs() {
-    return line.isEmpty() ? 0 : stage.nowMs() - line.getLast().cameMs;
-  }
-
-  private void shakeNext() {
-    line.removeIf(it -> !it.isAwaited.getAsBoolean());
-    Handshake next = line.poll();
-    isShakingHands = next != null;
-    if (next != null) {
-      stage.after(
-          handshakeMs,
-          () -> {
-            next.done.run();
-            shakeNext();
-          });
-    }
+  public Entrance entrance() {
+    return entrance;
   }
 
   /** Cuts short the time for which it was to stay down. */

@@ -1,6 +1,7 @@
 package squall.worker.connection;
 
 import io.grpc.Status;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import squall.api.ServerMessage;
 import squall.api.WorkerMessage;
@@ -9,11 +10,12 @@ import squall.worker.Observer;
 import squall.worker.Scheduler;
 
 /**
- * Keeps one stream open to some server, and moves to another when that one fails.
+ * Keeps one stream open to some server, and moves to another when that one fails. A server that is
+ * slow or silent is left only for one that has done better: see {@link Scouts}.
  *
- * <p>Its timers shrink with the lease. A dead server costs at most a renewal period, a quarter of
- * the lease in patience and a sixth in backoff, which leaves time to get past a second one. With
- * the default lease there is time to get past four.
+ * <p>Its timers shrink with the lease. A dead server costs at most a renewal period and a quarter
+ * of the lease, which leaves time to get past a second one. With the default lease there is time to
+ * get past four.
  */
 public final class Connection {
   static final String NO_ANSWER = "it does not answer.";
@@ -45,7 +47,15 @@ public final class Connection {
     /** Something changed that the next message, or the worker's exit, depends on. */
     void onChange();
 
-    boolean awaitsAnswer();
+    /** For a scout: a renewal that no answer need follow, with a hello if it is the first. */
+    WorkerMessage spareRenewal(boolean first);
+
+    /** The cluster's time, as a scout was told it. */
+    void onTime(long timeMs);
+
+    boolean awaitsRenewal();
+
+    boolean awaitsReport();
 
     boolean holdsLeases();
 
@@ -61,15 +71,17 @@ public final class Connection {
   private final Alarm farewell;
   private final Alarm reopening;
   private final KnownServers servers;
+  private final Scouts scouts;
   private @Nullable Session session;
   private String server = "";
+  private String lastTried = "";
   private @Nullable String suggested;
   private long suggestibleFromMs = Long.MIN_VALUE;
   private int failures;
   private int refusals;
   private long firstRefusedMs;
   private long leaseMs = 30_000;
-  private long confirmedMs;
+  private long slowUntilMs = Long.MIN_VALUE;
   private boolean everHeard;
   private boolean moving;
 
@@ -80,6 +92,7 @@ public final class Connection {
     this.transport = transport;
     this.owner = owner;
     servers = new KnownServers(transport, scheduler.random());
+    scouts = new Scouts(scheduler, transport, new Base());
     silence = new Alarm(scheduler, this::onSilence);
     farewell = new Alarm(scheduler, this::reconnect);
     reopening = new Alarm(scheduler, this::open);
@@ -87,16 +100,15 @@ public final class Connection {
 
   public void open() {
     server = servers.pick(server, suggested);
+    lastTried = server;
     suggested = null;
     session = new Session(server);
     owner.onOpen();
   }
 
   public void close() {
-    if (session != null) {
-      session.stream.close();
-    }
-    abandon();
+    scouts.close();
+    hangUp();
   }
 
   /** Stops listening and trying, without telling the server. */
@@ -104,6 +116,18 @@ public final class Connection {
     if (session != null && session.stream instanceof FirstContact tries) {
       tries.abandon();
     }
+    scouts.abandon();
+    forgetSession();
+  }
+
+  private void hangUp() {
+    if (session != null) {
+      session.stream.close();
+    }
+    forgetSession();
+  }
+
+  private void forgetSession() {
     session = null;
     moving = false;
     silence.clear();
@@ -113,6 +137,11 @@ public final class Connection {
 
   public boolean isOpen() {
     return session != null;
+  }
+
+  /** Whether an answer is overdue, and nothing has been heard since. */
+  public boolean isSilent() {
+    return session != null && session.silent;
   }
 
   /** Whether a server has spoken on the present stream. */
@@ -134,9 +163,12 @@ public final class Connection {
       return;
     }
     session.stream.send(message);
-    if (message.hasRenewal() || message.getReportsCount() > 0) {
+    if (message.hasRenewal()) {
+      scouts.renew();
+    }
+    if (message.hasRenewal() || (message.getReportsCount() > 0 && !isSlow())) {
       long uploadMs = Math.min(patienceMs(), checkpointBytes / UPLOAD_BYTES_PER_MS);
-      silence.setUnlessSet(patienceMs() + uploadMs);
+      silence.setUnlessSet(silenceMs() + uploadMs);
     }
   }
 
@@ -150,7 +182,11 @@ public final class Connection {
 
   /** How long an answer may take. */
   public long patienceMs() {
-    if (!isHeard() && servers.isDoubtful(server)) {
+    return patienceMs(!isHeard() && servers.isDoubtful(server));
+  }
+
+  private long patienceMs(boolean doubtful) {
+    if (doubtful) {
       return owner.holdsLeases() ? longestBackoffMs() : PATIENCE_MS;
     }
     if (owner.holdsLeases()) {
@@ -160,6 +196,27 @@ public final class Connection {
     return PATIENCE_MS << Math.min(3, failures / servers.count());
   }
 
+  /** The same, or more while its server is known to be slow. */
+  long silenceMs() {
+    return Math.max(patienceMs(), isSlow() ? leaseMs / 4 : 0);
+  }
+
+  /** The server is alive, but late with its answers. Another is then likely to be late too. */
+  void onSlowness() {
+    slowUntilMs = scheduler.nowMs() + leaseMs / 2;
+  }
+
+  public boolean isSlow() {
+    return isHeard() && scheduler.nowMs() < slowUntilMs;
+  }
+
+  /** The server confirms no renewals, so another is to be tried beside it. */
+  void lookElsewhere() {
+    if (!moving) {
+      scouts.begin();
+    }
+  }
+
   /** The server has confirmed a renewal. */
   void onServedWell() {
     if (session != null && !session.servedWell) {
@@ -167,13 +224,21 @@ public final class Connection {
       servers.servedWell(server);
       observer.onNote("Connected to " + server + ".");
     }
-    confirmedMs = scheduler.nowMs();
+    if (!moving) {
+      scouts.close();
+    }
     failures = 0;
     refusals = 0;
   }
 
   /** Leaves a server that still talks, first letting it deliver grants that are on their way. */
   public void move(long waitMs) {
+    // What they said in their hellos may no longer hold.
+    scouts.close();
+    leave(waitMs);
+  }
+
+  private void leave(long waitMs) {
     if (session != null && !moving) {
       moving = true;
       farewell.setIn(waitMs);
@@ -194,20 +259,17 @@ public final class Connection {
     if (silence.lateMs() > patienceMs() / 4) {
       // We were paused, and the answer may be waiting in the socket.
       silence.setIn(patienceMs());
-    } else {
-      boolean wasInStep = failures == 0 && owner.unhurriedMs() > 0;
+    } else if (session == null || session.silent || !everHeard) {
       fail(NO_ANSWER);
-      if (wasInStep || leasesAreInDanger()) {
-        // Each worker found out by its own renewal, so they are already spread over a period.
-        reopening.setIn(0);
-      }
+    } else {
+      noteFailure(server, NO_ANSWER);
+      failures++;
+      session.silent = true;
+      // By then its server would have hung up, if it could.
+      silence.setIn(leaseMs);
+      lookElsewhere();
+      owner.onChange();
     }
-  }
-
-  /** After that they are lost, or an outage has stopped their clock and there is no hurry. */
-  private boolean leasesAreInDanger() {
-    long unconfirmedMs = scheduler.nowMs() - confirmedMs;
-    return owner.holdsLeases() && unconfirmedMs > leaseMs / 3 && unconfirmedMs < leaseMs * 4 / 3;
   }
 
   private void fail(String why) {
@@ -221,8 +283,24 @@ public final class Connection {
     }
   }
 
+  private void adopt(Scouts.Scout scout) {
+    hangUp();
+    server = scout.server;
+    Session adopted = new Session(scout.stream);
+    session = adopted;
+    List<ServerMessage> said = scout.passTo(adopted);
+    owner.onOpen();
+    said.forEach(adopted::onMessage);
+  }
+
   private void reconnect() {
-    close();
+    Scouts.Scout scout = scouts.best();
+    if (scout != null) {
+      adopt(scout);
+      return;
+    }
+    scouts.pause();
+    hangUp();
     failures++;
     // If a busy server's workers all came at once, the others would fall behind.
     long unhurriedMs = failures == 1 && suggested == null ? owner.unhurriedMs() : 0;
@@ -274,11 +352,89 @@ public final class Connection {
     return reason(status) + (cause == null ? "" : " (" + cause.getMessage() + ")");
   }
 
+  private void noteIfRefusal(String url, Status status) {
+    // A doubtful address may be another cluster's.
+    if (isRefusal(status) && !servers.isDoubtful(url)) {
+      onRefusal(reason(status));
+    }
+  }
+
+  /** Where the scouts report. */
+  private final class Base implements Scouts.Owner {
+    @Override
+    public String pickServer() {
+      lastTried = servers.pick(lastTried, null);
+      return lastTried;
+    }
+
+    @Override
+    public boolean hasOneUrl() {
+      return servers.count() == 1;
+    }
+
+    @Override
+    public WorkerMessage renewal(boolean first) {
+      return owner.spareRenewal(first);
+    }
+
+    @Override
+    public void onTime(long timeMs) {
+      owner.onTime(timeMs);
+    }
+
+    @Override
+    public boolean holdsLeases() {
+      return owner.holdsLeases();
+    }
+
+    @Override
+    public boolean isTalking() {
+      return isHeard() && !isSilent();
+    }
+
+    @Override
+    public long patienceMs(String url) {
+      return Connection.this.patienceMs(servers.isDoubtful(url));
+    }
+
+    @Override
+    public long leaseMs() {
+      return leaseMs;
+    }
+
+    @Override
+    public long backoffMs() {
+      return scheduler.random().nextLong(longestBackoffMs() + 1);
+    }
+
+    @Override
+    public void onNews(Scouts.Scout scout) {
+      if (!isHeard() || (scout.isConfirmed() && isSilent())) {
+        adopt(scout);
+      } else if (scout.isConfirmed()) {
+        scouts.pause();
+        leave(Connection.this.patienceMs() / 4);
+      }
+    }
+
+    @Override
+    public void onFailure(String url, Status why) {
+      noteFailure(url, reasonAndCause(why));
+      failures++;
+      noteIfRefusal(url, why);
+    }
+  }
+
   /** One stream. Once replaced it ignores what it hears. */
   private final class Session implements FirstContact.Owner {
     private final ServerTransport.Stream stream;
     private boolean heard;
+    private boolean silent;
     private boolean servedWell;
+
+    Session(ServerTransport.Stream stream) {
+      this.stream = stream;
+    }
 
     Session(String server) {
       stream =
@@ -316,13 +472,21 @@ public final class Connection {
       if (!equals(session)) {
         return;
       }
+      if (!heard) {
+        scouts.close();
+      }
       heard = true;
+      silent = false;
       everHeard = true;
+      if (message.getBehind()) {
+        onSlowness();
+      }
       owner.onMessage(message);
       if (moving && message.getQuiet()) {
         reconnect();
-      } else if (equals(session) && owner.awaitsAnswer()) {
-        silence.setIn(patienceMs());
+      } else if (equals(session)
+          && (owner.awaitsRenewal() || (owner.awaitsReport() && !isSlow()))) {
+        silence.setIn(silenceMs());
       } else {
         silence.clear();
       }
@@ -333,11 +497,9 @@ public final class Connection {
       if (!equals(session)) {
         return;
       }
+      String url = server;
       fail(reasonAndCause(status));
-      // A doubtful address may be another cluster's.
-      if (isRefusal(status) && !servers.isDoubtful(server)) {
-        onRefusal(reason(status));
-      }
+      noteIfRefusal(url, status);
     }
   }
 }

@@ -7,18 +7,15 @@ import squall.api.RenewalAnswer;
 import squall.worker.Alarm;
 import squall.worker.Scheduler;
 
-/** Says when to renew, and gives up on a server that does not confirm renewals. */
+/** Says when to renew, and when a server that confirms no renewals is in doubt. */
 public final class Renewals {
-  private static final int UNCONFIRMED_TO_MOVE = 2;
-
-  /**
-   * So many misses, or half a lease. A slow partition is as slow through any server, and a move
-   * costs both dearly.
-   */
-  private static final int BUSY_TO_MOVE = 3;
+  private static final int UNCONFIRMED_TO_DOUBT = 2;
 
   /** After a miss it renews at least this often, though an overloaded server asks for less. */
   private static final int RETRIES_IN_LEASE = 6;
+
+  /** That of a scout's renewals, whose answers may come after it has become the worker's own. */
+  private static final long SPARE_ID = 0;
 
   private record Sent(long id, long atMs) {}
 
@@ -28,7 +25,7 @@ public final class Renewals {
   private final Alarm beat;
   private final Alarm overdue;
 
-  /** Oldest first. Bounded, since a renewal that is overdue counts as unconfirmed. */
+  /** Oldest first. Bounded, since a stream that answers none is left. */
   private final ArrayDeque<Sent> unanswered = new ArrayDeque<>(2);
 
   private long periodMs;
@@ -40,8 +37,8 @@ public final class Renewals {
   private long nextId = 1;
   private long freshAsOfMs;
 
-  /** When the last renewal that this stream confirmed was sent, or else when it was opened. */
-  private long confirmedAsOfMs;
+  /** When this stream last confirmed a renewal, however late, or else when it was opened. */
+  private long confirmedMs;
 
   /** The cluster's time less the scheduler's. It holds at any server, so it outlasts a stream. */
   private OptionalLong timeLeadMs = OptionalLong.empty();
@@ -62,7 +59,7 @@ public final class Renewals {
     overdue.clear();
     unconfirmed = 0;
     freshAsOfMs = scheduler.nowMs();
-    confirmedAsOfMs = freshAsOfMs;
+    confirmedMs = freshAsOfMs;
     renewNow();
   }
 
@@ -119,8 +116,12 @@ public final class Renewals {
     sentMs = scheduler.nowMs();
     unanswered.add(new Sent(nextId, scheduler.nowMs()));
     overdue.setUnlessSet(overdueMs());
+    return date(renewal).setId(nextId++);
+  }
+
+  public Renewal.Builder date(Renewal.Builder renewal) {
     timeLeadMs.ifPresent(leadMs -> renewal.setDatedMs(scheduler.nowMs() + leadMs));
-    return renewal.setId(nextId++);
+    return renewal;
   }
 
   public boolean awaitsAnswer() {
@@ -136,8 +137,14 @@ public final class Renewals {
   }
 
   public void onAnswer(RenewalAnswer answer) {
+    if (answer.getId() == SPARE_ID) {
+      return;
+    }
     while (!unanswered.isEmpty() && unanswered.getFirst().id() <= answer.getId()) {
       freshAsOfMs = unanswered.removeFirst().atMs();
+      if (greatestDelayMs() > connection.patienceMs() / 2) {
+        connection.onSlowness();
+      }
     }
     if (unanswered.isEmpty()) {
       overdue.clear();
@@ -150,39 +157,49 @@ public final class Renewals {
       onUnconfirmed();
     } else {
       unconfirmed = 0;
-      confirmedAsOfMs = freshAsOfMs;
+      confirmedMs = scheduler.nowMs();
       connection.onServedWell();
     }
   }
 
+  /**
+   * A slow partition is as slow through any server. But one that is cut off from a partition may
+   * say this too, so only confirmations count.
+   */
   private void onBusy() {
-    long leaseMs = connection.leaseMs();
-    if (++unconfirmed >= BUSY_TO_MOVE || scheduler.nowMs() - confirmedAsOfMs >= leaseMs / 2) {
-      connection.move(connection.patienceMs() / 4);
+    connection.onSlowness();
+    if (scheduler.nowMs() - confirmedMs >= connection.leaseMs() * 2 / 5) {
+      connection.lookElsewhere();
     }
-    beat.setBy(Math.max(scheduler.nowMs(), freshAsOfMs + leaseMs / RETRIES_IN_LEASE));
+    retrySoon();
   }
 
   private void onUnconfirmed() {
-    if (++unconfirmed < UNCONFIRMED_TO_MOVE) {
+    if (++unconfirmed < UNCONFIRMED_TO_DOUBT) {
       renewNow();
     } else {
-      connection.move(connection.patienceMs() / 4);
+      connection.lookElsewhere();
+      retrySoon();
     }
   }
 
-  /** The server talks, or the connection would have left it, but not about our renewal. */
+  private void retrySoon() {
+    long gapMs = connection.leaseMs() / RETRIES_IN_LEASE;
+    beat.setBy(Math.max(scheduler.nowMs(), freshAsOfMs + gapMs));
+  }
+
+  /** The server talks, or the connection would have doubted it, but not about our renewal. */
   private void onOverdue() {
     if (overdue.lateMs() > connection.patienceMs() / 4) {
       overdue.setIn(overdueMs());
-    } else if (connection.isHeard()) {
+    } else if (connection.isHeard() && !connection.isSilent()) {
       onUnconfirmed();
     }
   }
 
   /** A little longer than the connection waits in silence, so that it speaks first. */
   private long overdueMs() {
-    return connection.patienceMs() * 9 / 8;
+    return connection.silenceMs() * 9 / 8;
   }
 
   private void onBeat() {

@@ -241,12 +241,16 @@ public final class HeldLeases {
   }
 
   public void addTo(Renewal.Builder renewal) {
+    addLeasesTo(renewal);
+    slices.addTo(renewal);
+  }
+
+  public void addLeasesTo(Renewal.Builder renewal) {
     for (HeldLease held : byJob.values()) {
       if (!held.isOver()) {
         renewal.addLeases(held.ref);
       }
     }
-    slices.addTo(renewal);
   }
 
   public void onRenewed(RenewalAnswer answer) {

@@ -31,7 +31,7 @@ import squall.worker.connection.ServerTransport;
 
 /**
  * One worker's link over real sockets. Each stream has a connection of its own, and the worker's
- * few other calls borrow the newest that is open.
+ * few other calls borrow the oldest that is open, as any others are only being tried.
  */
 public final class NetworkLink implements ServerTransport {
 
@@ -126,7 +126,7 @@ public final class NetworkLink implements ServerTransport {
 
   /** The same, with no wait. Any thread may call this. */
   public <Q, R> void ask(MethodDescriptor<Q, R> method, Q request, CompletableFuture<R> reply) {
-    FrameChannel channel = open.peekLast();
+    FrameChannel channel = open.peekFirst();
     if (channel == null) {
       reply.completeExceptionally(
           new SquallException(Status.Code.UNAVAILABLE, "no server answers"));

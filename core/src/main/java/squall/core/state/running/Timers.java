@@ -1,9 +1,11 @@
 package squall.core.state.running;
 
+import java.util.Comparator;
 import java.util.NavigableMap;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import squall.core.state.ApplyContext;
 
@@ -15,6 +17,12 @@ import squall.core.state.ApplyContext;
 public final class Timers {
   private static final int MIN_LOOK_AHEAD_MS = 1_000;
   private static final int SPARED_FOR_EACH_MS = 3;
+  private static final int LAST_FORMAT_WITH_GRACE_FOR_ALL = 11;
+
+  private static final Comparator<Started> EARLIEST =
+      Comparator.comparingLong(Started::deadlineMs)
+          .thenComparingLong(Started::batchId)
+          .thenComparingInt(job -> job.index);
 
   private record Due(long batch, int index) implements Comparable<Due> {
     @Override
@@ -31,7 +39,10 @@ public final class Timers {
   /** By deadline. Those of one tick fit in the processor's cache, where a whole zone's do not. */
   private final NavigableMap<Long, Queue<Due>> soon = new TreeMap<>();
 
-  /** Every deadline up to here is in {@code soon}, among others that no longer hold. */
+  /** The same for the leases that get no grace. */
+  private final NavigableMap<Long, Queue<Due>> soonWithoutGrace = new TreeMap<>();
+
+  /** Every deadline up to here is in one of those, among others that no longer hold. */
   private long horizonMs = -1;
 
   private int lookAheadMs = MIN_LOOK_AHEAD_MS;
@@ -68,31 +79,55 @@ public final class Timers {
     if (now.clockMs > horizonMs) {
       horizonMs = now.clockMs + lookAheadMs;
       soon.clear();
+      soonWithoutGrace.clear();
       started.forEachDueBy(horizonMs, this::note);
     }
-    while (!soon.isEmpty() && soon.firstKey() <= now.clockMs - graceMs) {
-      var earliest = soon.firstEntry();
+    boolean allGetGrace = now.format() <= LAST_FORMAT_WITH_GRACE_FOR_ALL;
+    Started one = firstOf(false, now.clockMs - graceMs);
+    Started other = firstOf(true, now.clockMs - (allGetGrace ? graceMs : 0));
+    return one == null || (other != null && EARLIEST.compare(other, one) < 0) ? other : one;
+  }
+
+  private @Nullable Started firstOf(boolean withoutGrace, long byMs) {
+    NavigableMap<Long, Queue<Due>> line = withoutGrace ? soonWithoutGrace : soon;
+    while (!line.isEmpty() && line.firstKey() <= byMs) {
+      var earliest = line.firstEntry();
       Due first = earliest.getValue().element();
       Started job = started.find(first.batch, first.index);
-      if (job != null && job.hasDeadline() && job.deadlineMs() == earliest.getKey()) {
+      if (job != null
+          && job.hasDeadline()
+          && job.deadlineMs() == earliest.getKey()
+          && getsNoGrace(job) == withoutGrace) {
         return job;
       }
       earliest.getValue().remove();
       if (earliest.getValue().isEmpty()) {
-        soon.remove(earliest.getKey());
+        line.remove(earliest.getKey());
       }
     }
     return null;
   }
 
+  /**
+   * A single call for jobs waits for so long that its machine may have vanished well before the
+   * grant. That has used up the time for a grace, until its holder is heard from.
+   */
+  private static boolean getsNoGrace(Started job) {
+    return job.isRunning() && job.holder() == 0 && !job.confirmed();
+  }
+
   /** About how many deadlines are no later than so long from now. Replicas may differ on it. */
   public int countDueIn(int ms) {
-    return soon.headMap(now.clockMs + ms, true).values().stream().mapToInt(Queue::size).sum();
+    return Stream.of(soon, soonWithoutGrace)
+        .flatMap(line -> line.headMap(now.clockMs + ms, true).values().stream())
+        .mapToInt(Queue::size)
+        .sum();
   }
 
   private void note(Started job) {
     if (job.deadlineMs() <= horizonMs && job.hasDeadline()) {
-      soon.computeIfAbsent(job.deadlineMs(), _ -> new PriorityQueue<>())
+      (getsNoGrace(job) ? soonWithoutGrace : soon)
+          .computeIfAbsent(job.deadlineMs(), _ -> new PriorityQueue<>())
           .add(new Due(job.batchId(), job.index));
     }
   }

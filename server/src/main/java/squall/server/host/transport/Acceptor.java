@@ -14,6 +14,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.ssl.SslContext;
 import java.util.List;
@@ -71,6 +72,7 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
   private final Map<String, ApiMethod> endpoints;
   private final @Nullable SslContext tls;
   private final Http http;
+  private final AcceptQueue queue = new AcceptQueue();
   private final Line workers;
   private final Line newWorkers;
   private final Line callers;
@@ -107,17 +109,32 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
 
   /** A new fleet has nothing to lose, and nothing to do until its jobs have been accepted. */
   private boolean othersWait() {
-    return guard.load.changesAreLate() || workersWaitMs() > 0;
+    return guard.load.changesAreLate() || workers.handshakes.longestWaitMs() > 0;
   }
 
   /** Of those that may hold leases. Any thread may ask. */
   public long workersWaitMs() {
-    return workers.handshakes.longestWaitMs();
+    return Math.max(workers.handshakes.longestWaitMs(), queue.backedUpForMs(CallLoop.nowMs()));
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext listener) {
+    listener
+        .channel()
+        .config()
+        .setRecvByteBufAllocator(
+            new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(AcceptQueue.IN_TURN));
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext listener) {
+    queue.endTurn(CallLoop.nowMs());
   }
 
   @Override
   public void channelRead(ChannelHandlerContext listener, Object accepted) {
     Channel channel = (Channel) accepted;
+    queue.accepted();
     channel.config().setRecvByteBufAllocator(new SocketReads());
     channel.pipeline().addLast(new Arrival(listener, channel));
     var _ = listener.channel().eventLoop().register(channel);
@@ -210,6 +227,9 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
         framed = worker || speaks(CLIENT);
         noRoom = refusalOf(channel, worker);
         line = !worker ? callers : speaks(NEW_WORKER) ? newWorkers : workers;
+        if (line.equals(workers)) {
+          connections.joinsLine(channel);
+        }
         line.handshakes.add(this);
         if (tls == null && !framed && !speaks(HTTP_2)) {
           var _ = listener.executor().schedule(this::turnAway, LONGEST_WAIT_MS, MILLISECONDS);
@@ -263,6 +283,7 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
     @Override
     public void handOver() {
       Line from = requireNonNull(line);
+      connections.leavesLine(channel);
       timeout.cancel(false);
       channel
           .deregister()

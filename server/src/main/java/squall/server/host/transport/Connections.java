@@ -2,9 +2,7 @@ package squall.server.host.transport;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.Channel;
-import java.lang.management.ManagementFactory;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -13,7 +11,7 @@ import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
-import squall.platform.real.RocksStore;
+import java.util.function.LongSupplier;
 import squall.server.config.Thresholds;
 
 /**
@@ -31,9 +29,8 @@ public final class Connections {
   /** How many connections each newcomer looks at for an unused one. */
   private static final int SEARCHED = 256;
 
-  /** The store, the log, the peers, the jars, and connections that are over the limit. */
-  private static final int RESERVED_FILES =
-      RocksStore.MAX_OPEN_FILES + 320 + MAX_OVER_LIMIT + MAX_CLOSING;
+  /** The files that it holds beyond its limit. */
+  static final int MOST_UNADMITTED = MAX_OVER_LIMIT + MAX_CLOSING;
 
   private static final double NEARLY_FULL = 0.85;
 
@@ -48,6 +45,7 @@ public final class Connections {
   private static final long STRANGERS_GRACE_MS = 3_000;
 
   private final int limit;
+  private final LongSupplier clockMs;
   private final AtomicInteger admitted = new AtomicInteger();
 
   /** Both are oldest first. */
@@ -61,24 +59,21 @@ public final class Connections {
   /** Admitted, with no valid token so far, and since when. Oldest first. */
   private final SequencedMap<Channel, Long> strangers = new LinkedHashMap<>();
 
+  /** Workers' that could show no token yet, as they wait for their handshakes. Oldest first. */
+  private final SequencedSet<Channel> inLine = new LinkedHashSet<>();
+
   /** Admitted, with a valid token. The search for an unused one goes round them. */
   private final SequencedSet<Channel> known = new LinkedHashSet<>();
 
   private final Set<Channel> closing = new HashSet<>();
 
   public Connections(int limit) {
+    this(limit, CallLoop::nowMs);
+  }
+
+  Connections(int limit, LongSupplier clockMs) {
     this.limit = limit;
-  }
-
-  /** This process's limit on open files. The JVM has raised it as far as it may. */
-  public static long openFileLimit() {
-    return ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
-        .getMaxFileDescriptorCount();
-  }
-
-  /** How many clients a server can hold under a limit. A small server needs little reserve. */
-  public static int roomUnder(long openFileLimit) {
-    return Math.clamp(Math.max(openFileLimit - RESERVED_FILES, openFileLimit / 4), 1, 1 << 24);
+    this.clockMs = clockMs;
   }
 
   public int open() {
@@ -98,11 +93,11 @@ public final class Connections {
   }
 
   synchronized void opened(Channel channel) {
-    long nowMs = CallLoop.nowMs();
+    long nowMs = clockMs.getAsLong();
     Map.Entry<Channel, Long> oldest = strangers.firstEntry();
-    if (oldest != null
-        && (strangers.size() >= MAX_STRANGERS
-            || (admitted.get() >= limit && isUnused(oldest.getKey(), nowMs)))) {
+    if (strangers.size() + inLine.size() >= MAX_STRANGERS) {
+      evict(oldest == null ? inLine.getFirst() : oldest.getKey());
+    } else if (oldest != null && admitted.get() >= limit && isUnused(oldest.getKey(), nowMs)) {
       evict(oldest.getKey());
     }
     if (admitted.get() >= limit) {
@@ -143,6 +138,19 @@ public final class Connections {
     return maybeCallers.contains(channel);
   }
 
+  /** The wait for a handshake is this server's doing, and does not count against a worker. */
+  synchronized void joinsLine(Channel worker) {
+    if (strangers.remove(worker) != null) {
+      inLine.add(worker);
+    }
+  }
+
+  synchronized void leavesLine(Channel channel) {
+    if (inLine.remove(channel)) {
+      strangers.put(channel, clockMs.getAsLong());
+    }
+  }
+
   synchronized void showedToken(Channel channel) {
     if (strangers.remove(channel) != null) {
       known.add(channel);
@@ -155,7 +163,7 @@ public final class Connections {
 
   private void admit(Channel channel) {
     admitted.incrementAndGet();
-    strangers.put(channel, CallLoop.nowMs());
+    strangers.put(channel, clockMs.getAsLong());
     maybeCallers.add(channel);
   }
 
@@ -188,7 +196,7 @@ public final class Connections {
   }
 
   private void evictUnused(SequencedSet<Channel> among) {
-    long nowMs = CallLoop.nowMs();
+    long nowMs = clockMs.getAsLong();
     for (int left = Math.min(SEARCHED, among.size()); left > 0; left--) {
       Channel next = among.getFirst();
       among.addLast(next);
@@ -216,6 +224,7 @@ public final class Connections {
 
   private void release(Channel channel) {
     strangers.remove(channel);
+    inLine.remove(channel);
     known.remove(channel);
     overLimit.remove(channel);
     if (maybeCallers.remove(channel) || workers.remove(channel)) {

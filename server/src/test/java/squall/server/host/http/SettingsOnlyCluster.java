@@ -126,6 +126,12 @@ final class SettingsOnlyCluster implements Cluster {
   }
 
   @Override
+  public void proposePatiently(
+      int partition, ByteString command, long ms, Executor on, Consumer<Answer> to) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public void propose(
       int partition, ByteString command, long ms, Executor on, Consumer<Answer> to) {
     throw new UnsupportedOperationException();

@@ -92,6 +92,24 @@ class ScarceConnectionsTest {
     assertThat(connections.admits(caller, false)).isTrue();
   }
 
+  @Test
+  void aWorkersTimeToShowItsTokenBeginsWithItsHandshake() {
+    long[] nowMs = {0};
+    Connections connections = new Connections(16, () -> nowMs[0]);
+    List<Channel> waiting = Stream.generate(() -> open(connections)).limit(14).toList();
+    waiting.forEach(worker -> connections.admits(worker, true));
+    waiting.forEach(connections::joinsLine);
+
+    nowMs[0] += 10_000;
+    connections.leavesLine(waiting.getFirst());
+    assertThat(connections.admits(open(connections), true)).isFalse();
+    assertThat(waiting).allMatch(Channel::isOpen);
+
+    nowMs[0] += 10_000;
+    assertThat(connections.admits(open(connections), true)).isTrue();
+    assertThat(waiting).filteredOn(it -> !it.isOpen()).containsExactly(waiting.getFirst());
+  }
+
   private ClientConnection worker(Connections connections) {
     ClientConnection connection = caller(connections, 0);
     assertThat(connections.admits(connection.channel, true)).isTrue();
