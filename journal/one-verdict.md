@@ -31,6 +31,13 @@ A cancel ends a job at once, but its worker may have seen a case fail in the sec
 `LastWords` keeps those jobs until the worker's last report, or the deadline that the lease had. Workers now send that report even if it is empty.
 A worker that stalls for longer can still turn a verdict later, so `delete --from` also compares the count of such failures.
 
+## A pass that is in doubt
+
+Word of a failure can come after a job has passed. Its result stays, so the job gets the same mark as a skipped failure, which clients of f2ec0117 already heed in counts.
+It ranks as a failure among its test's runs. The first plan also placed it over newer passes, as a late failure before a cancel is. That would fail a rerun that had truly passed the case, and such reruns are judged one by one anyway.
+
+A waiver clears the doubt, and is in the record of actions. It does not count in `waived`, which is part of `failed`: gates add that to `succeeded`, so the job would count twice, and could hide a failure.
+
 ## The check
 
 `OneVerdictTest` plays the worker on a real server. For twelve seeded families it asks `wait`, `Count`, `GetSweep`, each job, JUnit, two exports, `--after`,

@@ -1,6 +1,6 @@
 # An export passed a rerun that had skipped a failed test
 
-clients-3. Found by a model that tested the clients.
+clients-3 and callers-7. Found by models that tested the clients.
 
 **How it showed.** The cluster's counts had `skippedFailure`, and the export's did not. One job's counts in the Java client, and its JUnit report, passed too.
 

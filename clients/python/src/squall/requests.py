@@ -283,7 +283,7 @@ class Selection:
         id: A job or a sweep.
         indexes: Within a sweep.
         where: Each must hold. A key is "state", "name", a column or a tag. A state may also be
-            "held", "flaky", "skipped", "waived" or "finally_failed".
+            "held", "flaky", "skipped", "waived", "finally_failed" or "in_doubt".
         where_not: Leaves out the jobs that have this value, or any of these values.
         with_reruns: For `status`, `wait`, `results` and `waive`: folds in a sweep's reruns. Of jobs
             with the same index and parameters the newest result counts, and so does a failure that

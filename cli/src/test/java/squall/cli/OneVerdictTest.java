@@ -156,6 +156,25 @@ class OneVerdictTest {
   }
 
   @Test
+  void aSkipThatDoesNotStandFailsNoGate() throws Exception {
+    String original = ok(submit(1));
+    complete(take(1).getFirst(), 0);
+    String passed = rerun(original, 0);
+    rerun(passed, SKIP);
+    rerun(original, 1);
+
+    Selector gate = Selector.newBuilder().setId(passed).setWithReruns(true).build();
+    assertThat(ask(gate, export(original))).doesNotContainValue(false);
+    assertThat(runs(ok("submit", "--after=" + passed, "--", "true"))).isTrue();
+  }
+
+  private String rerun(String sweep, int exitCode) {
+    String rerun = ok("rerun", sweep, "--state=succeeded");
+    complete(take(1).getFirst(), exitCode);
+    return rerun;
+  }
+
+  @Test
   void aFailureThatIsHeardAfterAnExportKeepsItsSweep() {
     String original = ok(submit(1));
     complete(take(1).getFirst(), 0);

@@ -23,6 +23,7 @@ const STATES = /** @type {const} */ ([
   "waived",
   "cancelled",
   "finally_failed",
+  "in_doubt",
 ]);
 
 /** @param {Choices} choices @returns {Page} */

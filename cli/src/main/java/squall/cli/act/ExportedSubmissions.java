@@ -35,6 +35,9 @@ final class ExportedSubmissions implements ExportFile.Visitor {
   /** By sweep, or else by the jobs that go together. */
   private final Multiset<String> waivers = HashMultiset.create();
 
+  /** Likewise. */
+  private final Multiset<String> inDoubt = HashMultiset.create();
+
   private final Multiset<String> failuresBeforeCancel = HashMultiset.create();
   private final Multiset<String> endedBySweep = HashMultiset.create();
   private final SetMultimap<String, String> rerunsOf = LinkedHashMultimap.create();
@@ -85,10 +88,11 @@ final class ExportedSubmissions implements ExportFile.Visitor {
     String id = delete.getSelector().getId();
     Exported.Builder exported = Exported.newBuilder().setApiLevel(apiLevel);
     if (!sweeps.containsKey(id)) {
-      exported.setWaived(waivers.count(Ids.batchOf(id)));
+      exported.setWaived(waivers.count(Ids.batchOf(id))).setInDoubt(inDoubt.count(Ids.batchOf(id)));
     } else {
       for (String member : Traverser.forTree(this::reruns).breadthFirst(id)) {
         exported.setWaived(exported.getWaived() + waivers.count(member));
+        exported.setInDoubt(exported.getInDoubt() + inDoubt.count(member));
         exported.setFailuresBeforeCancel(
             exported.getFailuresBeforeCancel() + failuresBeforeCancel.count(member));
         exported.setMayLackRuns(
@@ -133,8 +137,8 @@ final class ExportedSubmissions implements ExportFile.Visitor {
   @Override
   public void job(Job job) {
     String sweep = Ids.sweepOf(job.getId());
-    if (job.hasWaiver()) {
-      waivers.add(sweep.isEmpty() ? Ids.batchOf(job.getId()) : sweep);
+    if (job.hasWaiver() || job.getInDoubt()) {
+      (job.hasWaiver() ? waivers : inDoubt).add(sweep.isEmpty() ? Ids.batchOf(job.getId()) : sweep);
     }
     if (job.hasFailureBeforeCancel()) {
       failuresBeforeCancel.add(sweep);

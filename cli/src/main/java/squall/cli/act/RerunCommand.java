@@ -150,7 +150,7 @@ final class RerunCommand extends ClientCommand {
   private static Iterator<Row> rows(SquallClient client, RerunRequest request) {
     Selector.Builder chosen = request.getSelector().toBuilder();
     if (Selectors.states(request.getSelector()).isEmpty()) {
-      chosen.putWhere("state", "failed");
+      chosen.putWhere("state", "failed,in_doubt");
     }
     return Iterators.transform(
         client.list(chosen.build()).iterator(),

@@ -257,7 +257,7 @@ final class Excerpt implements ExportFile.Visitor {
     ObjIntConsumer<Counts> visitor =
         (counts, index) -> {
           boolean waits = scope.getRerunsCount() > 0 && unsettled.contains(index);
-          boolean passes = counts.getSucceeded() + counts.getWaived() > 0;
+          boolean passes = JobCounts.allSucceeded(counts);
           each.accept(waits && passes ? JobCounts.undecided(1) : counts, index);
         };
     Consumer<Job> byJob = job -> visitor.accept(JobCounts.of(job), job.getIndex());

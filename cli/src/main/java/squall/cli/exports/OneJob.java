@@ -90,11 +90,14 @@ public record OneJob(Job job, RoaringBitmap all, List<String> columns) implement
         among);
   }
 
-  /** All states but one have a count of the same name. */
+  /** All states but two have a count of the same name. */
   @Override
   public RoaringBitmap inState(String state, RoaringBitmap among) {
     if (state.equals(Scopes.FINALLY_FAILED)) {
       return itIf(job.getResult().getFinallyFailed(), among);
+    }
+    if (state.equals(Scopes.IN_DOUBT)) {
+      return itIf(job.getInDoubt(), among);
     }
     Object count = JobCounts.of(job).getField(Counts.getDescriptor().findFieldByName(state));
     return itIf(count.equals(1L), among);

@@ -36,6 +36,7 @@ final class StateIndex {
     Counts counts = JobCounts.of(job);
     for (Kind kind : kinds) {
       if (kind.counts.equals(counts)
+          && kind.example.getInDoubt() == job.getInDoubt()
           && kind.example.getResult().getFinallyFailed() == job.getResult().getFinallyFailed()) {
         return kind;
       }

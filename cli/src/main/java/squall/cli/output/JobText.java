@@ -31,6 +31,7 @@ public final class JobText {
             job.getProvisionalFailure() ? "provisional failure" : "",
             job.hasFailureBeforeCancel() ? "after a failure" : "",
             job.hasWaiver() ? "waived" : "",
+            job.getInDoubt() ? "in doubt" : "",
             job.getResult().getSkipped() ? "skipped" : "",
             job.getFlaky() ? "flaky" : "",
             job.getResult().getTouched() ? "touched" : "",

@@ -218,7 +218,11 @@ final class JunitLayout implements Layout {
     switch (job.getState()) {
       case JOB_STATE_SUCCEEDED -> {
         if (job.getSkippedFailure()) {
-          mark(xml, "error", "skipped a test whose failure stands", job.getResult().getOutput());
+          String why =
+              job.getInDoubt()
+                  ? "in doubt, since an earlier attempt failed"
+                  : "skipped a test whose failure stands";
+          mark(xml, "error", why, job.getResult().getOutput());
         } else if (job.getResult().getSkipped()) {
           String message = "skipped with exit code " + job.getResult().getExitCode();
           mark(xml, "skipped", message, job.getResult().getOutput());

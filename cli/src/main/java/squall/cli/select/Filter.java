@@ -31,7 +31,7 @@ public final class Filter {
       order = 801,
       description =
           "Only jobs that are queued, running, succeeded, failed, cancelled, held, flaky, skipped,"
-              + " waived or finally_failed.")
+              + " waived, finally_failed or in_doubt.")
   private @Nullable String state;
 
   @Option(

@@ -81,7 +81,9 @@ public final class Selectors {
   public static Selector orNotPassed(Selector selector) {
     Selector.Builder wider = inAnyState(selector).toBuilder();
     if (selector.containsWhere(STATE)) {
-      wider.putWhere(STATE, selector.getWhereOrThrow(STATE) + ",queued,running,failed,cancelled");
+      wider.putWhere(
+          STATE,
+          selector.getWhereOrThrow(STATE) + ",queued,running,failed,cancelled,skipped,in_doubt");
     }
     return wider.build();
   }

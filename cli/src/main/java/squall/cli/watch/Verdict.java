@@ -81,7 +81,11 @@ public record Verdict(Selector selector, Counts counts, @Nullable Job job) {
   /** Points at what to look at next. */
   void advise(Terminal terminal) {
     if (counts.getSkippedFailure()) {
-      terminal.note("It skipped a test that has not passed, so that test's earlier run stands.");
+      terminal.note(
+          job != null && job.getInDoubt()
+              ? Text.line(job.getLateFailure())
+              : "It skipped a test that has not passed, so that test's earlier run stands."
+                  + (job == null ? " Or a pass is in doubt: --state in_doubt selects those." : ""));
     }
     if (job != null && !job.getCancelReason().isEmpty()) {
       terminal.note("Reason: " + job.getCancelReason());

@@ -76,6 +76,22 @@ class OlderExportsTest {
   }
 
   @Test
+  void aSkipThatIsInDoubtStandsOverAnEarlierPass() throws IOException {
+    String export =
+        """
+        {"export":{"format":4,"apiLevel":5,"id":"s4qo"}}
+        {"sweep":{"id":"s4qo","total":1,"reruns":["s7wg"]}}
+        {"job":{"id":"s4qo:1","index":1,"state":"JOB_STATE_SUCCEEDED","result":{"failedAfter":[]}}}
+        {"sweep":{"id":"s7wg","total":1,"rerunOf":"s4qo"}}
+        {"job":{"id":"s7wg:1","index":1,"state":"JOB_STATE_SUCCEEDED","result":{"skipped":true},\
+        "skippedFailure":true,"inDoubt":true}}
+        {"end":{"jobs":2}}
+        """;
+
+    assertThat(gate(export).getSkippedFailure()).isTrue();
+  }
+
+  @Test
   void aFilterOnStateHidesNoLoss() throws IOException {
     assertThatThrownBy(() -> gate(",\"mayLackRuns\":true", "", 1000))
         .hasMessageContaining("--loss");

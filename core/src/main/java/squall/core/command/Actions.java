@@ -93,17 +93,20 @@ final class Actions {
     return onWhole(batch, act);
   }
 
-  /** Results never change, and no waiver or late failure is taken back, so their counts tell. */
+  /** Results never change, so the counts of waivers and of late failures tell. */
   private boolean isAsExported(Batch batch, ActOnBatch order) {
     ExportedPart exported = order.getExported();
     if (batch.holdsSingles()) {
-      return exported.getWaived() == (batch.waived().contains(order.getIndex()) ? 1 : 0);
+      return exported.getWaived() == (batch.waived().contains(order.getIndex()) ? 1 : 0)
+          && exported.getInDoubt() == (batch.inDoubt().contains(order.getIndex()) ? 1 : 0);
     }
     List<Batch> members = state.families.members(batch);
     Set<Long> sweeps = new HashSet<>(exported.getSweepsList());
     return members.stream().allMatch(it -> it.id == batch.id || sweeps.contains(it.id))
         && exported.getWaived()
             == members.stream().mapToLong(it -> it.waived().getLongCardinality()).sum()
+        && exported.getInDoubt()
+            == members.stream().mapToLong(it -> it.inDoubt().getLongCardinality()).sum()
         && (!exported.hasFailuresBeforeCancel()
             || exported.getFailuresBeforeCancel()
                 >= members.stream()

@@ -16,9 +16,9 @@ import squall.core.model.Materials;
  * Folds a sweep and its reruns into one. Jobs with the same index, parameters and inputs are runs
  * of one test, and one of them stands for it: the newest that has not ended, or else the newest
  * that passed or failed, or else the newest that was skipped, or else the newest. Any other job is
- * another test. A job that was cancelled after a failure ranks with those that failed, and so does
- * one whose record was lost, as it may have failed. The newest is the last to be submitted, but a
- * pass or a failure also stands over the results that came before it.
+ * another test. A job that was cancelled after a failure ranks with those that failed, and so do a
+ * pass that is in doubt, and one whose record was lost, as it may have failed. The newest is the
+ * last to be submitted, but a pass or a failure also stands over the results that came before it.
  */
 public final class Fold {
   /** Why such a job is cancelled. Stored data and exports have these very words. */
@@ -163,6 +163,7 @@ public final class Fold {
 
     private final RoaringBitmap ended;
     private final RoaringBitmap lost;
+    private final RoaringBitmap inDoubt;
 
     /** The runs that lost ones replaced. What those stood over, these must too. */
     private final List<Hidden> hidden = new ArrayList<>();
@@ -170,13 +171,17 @@ public final class Fold {
     Runs(S member, RoaringBitmap jobs) {
       this.member = member;
       this.jobs = jobs;
+      inDoubt = member.inState(Scopes.IN_DOUBT, jobs);
       RoaringBitmap failed =
-          RoaringBitmap.or(member.inState("failed", jobs), member.cancelledAfterFailure(jobs));
+          RoaringBitmap.or(
+              member.inState("failed", jobs), member.cancelledAfterFailure(jobs), inDoubt);
       everFailed = RoaringBitmap.or(failed, member.inState("flaky", jobs));
       lost = member.lost(jobs);
       cancelled =
           RoaringBitmap.andNot(member.inState("cancelled", jobs), RoaringBitmap.or(lost, failed));
-      untested = RoaringBitmap.or(cancelled, member.inState("skipped", jobs));
+      untested =
+          RoaringBitmap.or(
+              cancelled, RoaringBitmap.andNot(member.inState("skipped", jobs), inDoubt));
       ended = RoaringBitmap.or(cancelled, member.inState("succeeded", jobs), failed, lost);
     }
 
@@ -203,8 +208,8 @@ public final class Fold {
     }
 
     Standing<S> standing() {
-      return new Standing<>(
-          member, jobs, member.inState("succeeded", RoaringBitmap.and(jobs, everFailed)));
+      RoaringBitmap answered = RoaringBitmap.andNot(RoaringBitmap.and(jobs, everFailed), inDoubt);
+      return new Standing<>(member, jobs, member.inState("succeeded", answered));
     }
   }
 }

@@ -27,6 +27,8 @@ import squall.core.proto.Scope;
 public final class Scopes {
   public static final String FINALLY_FAILED = "finally_failed";
 
+  public static final String IN_DOUBT = "in_doubt";
+
   public static final List<String> STATES =
       List.of(
           "queued",
@@ -38,7 +40,8 @@ public final class Scopes {
           "flaky",
           "skipped",
           "waived",
-          FINALLY_FAILED);
+          FINALLY_FAILED,
+          IN_DOUBT);
 
   static final String STATE = "state";
   static final String NAME = "name";

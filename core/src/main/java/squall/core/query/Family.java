@@ -13,7 +13,6 @@ import squall.core.model.Codecs;
 import squall.core.proto.Succession;
 import squall.core.state.PartitionView;
 import squall.core.state.batch.Batch;
-import squall.core.state.batch.DoubtfulPasses;
 import squall.core.state.sweep.Families;
 
 /**
@@ -128,13 +127,13 @@ public record Family(List<Batch> members) {
       RoaringBitmap among, Selection selection, boolean amongStanding, IfNotFailed others) {
     Family chosenFrom = amongStanding ? this : new Family(List.of(original()));
     RoaringBitmap anyFailed = new RoaringBitmap();
-    members.forEach(member -> anyFailed.or(RoaringBitmap.and(among, member.failed())));
+    members.forEach(member -> anyFailed.or(RoaringBitmap.and(among, member.waivable())));
     Map<Long, RoaringBitmap> runs = new TreeMap<>();
     for (Share share : chosenFrom.pick(anyFailed, selection)) {
       RoaringBitmap ownFailures = selection.failed(share.batch, share.jobs);
       RoaringBitmap chosen = others == IfNotFailed.NONE ? ownFailures : share.jobs;
       for (Batch member : members) {
-        if (!RoaringBitmap.intersects(chosen, member.failed())) {
+        if (!RoaringBitmap.intersects(chosen, member.waivable())) {
           continue;
         }
         RoaringBitmap failed = selection.failed(member, chosen);
@@ -161,16 +160,19 @@ public record Family(List<Batch> members) {
   }
 
   private static RoaringBitmap notPassed(Batch member, RoaringBitmap among) {
-    RoaringBitmap found = RoaringBitmap.and(among, member.failed());
+    RoaringBitmap found = RoaringBitmap.and(among, member.waivable());
     found.andNot(member.waived());
     found.or(member.cancelledAmong(among));
     return found;
   }
 
-  /** Whether some of a rerun's jobs skipped a test that fails a gate on all its relatives. */
+  /** Whether any of some jobs is in doubt, or skipped a test that fails a gate on its family. */
   static boolean skippedFailure(
       PartitionView state, Batch batch, RoaringBitmap among, Selection selection) {
-    return DoubtfulPasses.areIn(batch)
+    if (RoaringBitmap.intersects(among, batch.inDoubt())) {
+      return true;
+    }
+    return batch.isRerun()
         && RoaringBitmap.intersects(among, batch.skipped())
         && !new Family(state.relatives(batch)).skippedFailures(batch, among, selection).isEmpty();
   }
@@ -196,6 +198,15 @@ public record Family(List<Batch> members) {
       found.or(Fold.sameTests(selection.jobsOf(run.batch), own, run.jobs));
     }
     return found;
+  }
+
+  /** Where a member's run is the one that counts, of those that have ended. */
+  RoaringBitmap standing(Batch member, RoaringBitmap among, Selection selection) {
+    return Fold.of(ended(selection), among).stream()
+        .filter(run -> run.member().batch().id == member.id)
+        .map(Fold.Standing::jobs)
+        .findAny()
+        .orElseGet(RoaringBitmap::new);
   }
 
   private List<StoredJobs> ended(Selection selection) {

@@ -16,4 +16,9 @@ public record FamilyGate(Selection all) implements Prerequisites.Gate {
   public RoaringBitmap skippedFailures(List<Batch> family, Batch member, RoaringBitmap among) {
     return new Family(family).skippedFailures(member, among, all);
   }
+
+  @Override
+  public RoaringBitmap standing(List<Batch> family, Batch member, RoaringBitmap among) {
+    return new Family(family).standing(member, among, all);
+  }
 }

@@ -400,6 +400,9 @@ public final class JobViews {
       if (skippedFailure(batch, index)) {
         job.setSkippedFailure(true);
       }
+      if (batch.inDoubt().contains(index)) {
+        job.setInDoubt(true);
+      }
       Waiver waiver = state.waiver(batch, index);
       if (waiver != null) {
         job.setWaiver(waiver);

@@ -79,6 +79,7 @@ final class PartsRead extends Read {
     part.setAwaiting(batch.awaitingCount())
         .setCancelledAfterFailure(afterFailure)
         .setCancelsCount(!batch.cancelledFor(Fold.LOST).isEmpty() || afterFailure > 0)
+        .setInDoubt(batch.inDoubt().getCardinality())
         .setUnsettled(state.unsettled(batch).getCardinality());
     part.setMayLackRuns(state.mayLackRuns(batch)).setAwaitsWaiver(state.awaitsWaiver(batch));
     part.setBlocked(batch.blocked()).setCounts(batch.counts(state.isHeld(batch.queue())));

@@ -49,7 +49,7 @@ final class PreviewScan extends Scan {
       case VERB_RELEASE -> held(of, jobs);
       case VERB_REQUEUE -> endable(EndOrder.KindCase.REQUEUE, of, jobs);
       case VERB_FAIL -> endable(EndOrder.KindCase.FAIL, of, jobs);
-      case VERB_WAIVE -> RoaringBitmap.andNot(RoaringBitmap.and(jobs, of.failed()), of.waived());
+      case VERB_WAIVE -> RoaringBitmap.andNot(RoaringBitmap.and(jobs, of.waivable()), of.waived());
       case VERB_UNSPECIFIED,
           VERB_PRIORITIZE,
           VERB_UPDATE,

@@ -32,9 +32,9 @@ public final class Selection {
     return owner.isEmpty() || owner.equals(Owners.of(batch.submittedBy()));
   }
 
-  /** Those of some jobs that have failed, before the filter's place if it has one. */
+  /** Those of some jobs that a waiver is for, and that ended before the filter's place if any. */
   RoaringBitmap failed(Batch batch, RoaringBitmap among) {
-    return endedBefore.among(batch.id, RoaringBitmap.and(among, batch.failed()));
+    return endedBefore.among(batch.id, RoaringBitmap.and(among, batch.waivable()));
   }
 
   /** Callers must not change the result. */

@@ -116,6 +116,7 @@ record StoredJobs(PartitionView partition, RowFilters rows, Batch batch, boolean
       case "skipped" -> RoaringBitmap.and(among, batch.skipped());
       case "waived" -> RoaringBitmap.and(among, batch.waived());
       case Scopes.FINALLY_FAILED -> finallyFailed(among);
+      case Scopes.IN_DOUBT -> RoaringBitmap.and(among, batch.inDoubt());
       case "cancelled" -> batch.cancelledAmong(among);
       case "running" -> started(among, Started::isRunning);
       case "queued" -> queued(among, false);

@@ -501,6 +501,9 @@ public final class JobTransitions {
   public void noteFailureAfterPass(Batch batch, int index, boolean isAnswered) {
     batch.addLateFailure(index, isAnswered);
     batches.changed(batch);
+    if (!isAnswered) {
+      batches.noteDoubt(batch);
+    }
   }
 
   /** Ends a running job's attempt. After a pause, if any, it goes to the head of its lane. */

@@ -677,6 +677,17 @@ public final class Batch {
     }
   }
 
+  /** A waiver answers their late failures, so they are then only flaky. */
+  void dropDoubt(RoaringBitmap jobs) {
+    flaky = RoaringBitmap.or(flaky, jobs);
+    inDoubt = RoaringBitmap.andNot(inDoubt, jobs);
+  }
+
+  /** Those that have failed, or are in doubt. */
+  public RoaringBitmap waivable() {
+    return inDoubt.isEmpty() ? failed : RoaringBitmap.or(failed, inDoubt);
+  }
+
   public void addFinallyFailed(int index) {
     finallyFailed = with(finallyFailed, index);
   }

@@ -185,7 +185,9 @@ public final class Batches {
     pinnedSinceSaveBytes += more;
   }
 
-  /** Waives those of some jobs that have failed and have no waiver, and returns how many. */
+  /**
+   * Waives those of some jobs that are in doubt, or failed with no waiver, and returns how many.
+   */
   public int waive(long id, RoaringBitmap chosen, Waiver waiver) {
     Batch batch = Objects.requireNonNull(find(id));
     RoaringBitmap jobs = RoaringBitmap.and(chosen, batch.failed);
@@ -195,12 +197,25 @@ public final class Batches {
       batch.changeWaivers().add(store, id, jobs, waiver);
       recount(batch);
     }
-    return jobs.getCardinality();
+    RoaringBitmap doubted = RoaringBitmap.and(chosen, batch.inDoubt());
+    if (!doubted.isEmpty()) {
+      changed(batch);
+      DoubtfulPasses.remove(store, batch);
+      batch.dropDoubt(doubted);
+      DoubtfulPasses.add(store, batch);
+      recount(batch);
+    }
+    return jobs.getCardinality() + doubted.getCardinality();
   }
 
   public void allEnded(Batch batch) {
     store.put(inQueue(batch), ENDED);
     SweepLists.ended(store, batch);
+  }
+
+  /** A job of the batch has come to be in doubt. */
+  public void noteDoubt(Batch batch) {
+    DoubtfulPasses.add(store, batch);
   }
 
   /** A job of the batch has skipped itself. */
@@ -238,7 +253,9 @@ public final class Batches {
     if (batch.waivers != null) {
       batch.waivers.forget(store, batch.id, jobs);
     }
+    DoubtfulPasses.remove(store, batch);
     batch.forget(jobs);
+    DoubtfulPasses.add(store, batch);
     deletedSinceSaveBytes += (long) DELETED_JOB_BYTES * jobs.getCardinality();
   }
 

@@ -18,7 +18,7 @@ public final class DoubtfulPasses {
   private DoubtfulPasses() {}
 
   public static boolean areIn(Batch batch) {
-    return batch.isRerun() && !batch.skipped().isEmpty();
+    return (batch.isRerun() && !batch.skipped().isEmpty()) || !batch.inDoubt().isEmpty();
   }
 
   static void add(Store store, Batch batch) {
@@ -27,6 +27,7 @@ public final class DoubtfulPasses {
     }
   }
 
+  /** For a batch that is about to lose jobs or doubts. If any stay, {@link #add} it again. */
   static void remove(Store store, Batch batch) {
     if (areIn(batch)) {
       store.delete(TableKeys.doubtfulPasses(batch.id));

@@ -48,6 +48,9 @@ public final class Prerequisites {
 
     /** Where a member skipped a test that does not pass in its whole family. */
     RoaringBitmap skippedFailures(List<Batch> family, Batch member, RoaringBitmap among);
+
+    /** Where a member's run is the one that counts, of those that have ended. */
+    RoaringBitmap standing(List<Batch> family, Batch member, RoaringBitmap among);
   }
 
   private final Store store;
@@ -332,12 +335,18 @@ public final class Prerequisites {
     Batch first = family.getFirst();
     boolean whole = over.contains(ALL);
     RoaringBitmap bad =
-        family.stream().allMatch(member -> member.ended == member.succeeded.getCardinality())
+        family.stream()
+                .allMatch(
+                    member ->
+                        member.ended == member.succeeded.getCardinality()
+                            && member.inDoubt().isEmpty())
             ? new RoaringBitmap()
             : gate.notPassed(family, whole ? first.all() : over);
     for (Batch member : family) {
       if (now.format >= 10 && first.isRerun() && !member.skipped().isEmpty()) {
-        bad.or(gate.skippedFailures(families.relatives(first), member, whole ? first.all() : over));
+        RoaringBitmap skips = RoaringBitmap.and(whole ? first.all() : over, member.skipped());
+        RoaringBitmap counted = now.format >= 12 ? gate.standing(family, member, skips) : skips;
+        bad.or(gate.skippedFailures(families.relatives(first), member, counted));
       }
     }
     if (whole && !bad.isEmpty()) {

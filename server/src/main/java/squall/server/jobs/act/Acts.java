@@ -8,6 +8,7 @@ import static squall.server.call.Refusal.Kind.INVALID;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import squall.api.ActReply;
 import squall.api.ActRequest;
 import squall.api.Exported;
@@ -25,6 +26,7 @@ import squall.core.proto.ActOnBatch;
 import squall.core.proto.ExportedPart;
 import squall.core.proto.Order;
 import squall.core.proto.OrderReply;
+import squall.core.proto.Part;
 import squall.server.FrontParts;
 import squall.server.call.Ages;
 import squall.server.call.Calls;
@@ -220,7 +222,8 @@ public record Acts(FrontParts parts, Finder finder, OutboxRelay relay) {
       return completedFuture(act);
     }
     Exported held = export.held();
-    ExportedPart.Builder part = ExportedPart.newBuilder().setWaived(held.getWaived());
+    ExportedPart.Builder part =
+        ExportedPart.newBuilder().setWaived(held.getWaived()).setInDoubt(held.getInDoubt());
     if (!action.target().isSweep()) {
       return completedFuture(act.setExported(part));
     }
@@ -232,23 +235,24 @@ public record Acts(FrontParts parts, Finder finder, OutboxRelay relay) {
               if (sweeps.stream().anyMatch(Standing::mayLackRuns) != held.getMayLackRuns()) {
                 throw outdated(action.target());
               }
-              long elsewhere =
-                  sweeps.stream()
-                      .mapToLong(it -> it.counts().getWaived() - it.home().getCounts().getWaived())
-                      .sum();
               if (held.hasFailuresBeforeCancel()) {
                 part.setFailuresBeforeCancel(
                     held.getFailuresBeforeCancel()
-                        - sweeps.stream()
-                            .mapToLong(
-                                it ->
-                                    it.cancelledAfterFailure()
-                                        - it.home().getCancelledAfterFailure())
-                            .sum());
+                        - elsewhere(sweeps, Part::getCancelledAfterFailure));
               }
               return act.setExported(
-                  part.addAllSweeps(export.sweeps()).setWaived(held.getWaived() - elsewhere));
+                  part.addAllSweeps(export.sweeps())
+                      .setWaived(
+                          held.getWaived() - elsewhere(sweeps, it -> it.getCounts().getWaived()))
+                      .setInDoubt(held.getInDoubt() - elsewhere(sweeps, Part::getInDoubt)));
             });
+  }
+
+  /** A count in all parts but the sweeps' homes. */
+  private static long elsewhere(List<Standing> sweeps, ToLongFunction<Part> count) {
+    return sweeps.stream()
+        .mapToLong(it -> it.parts().stream().mapToLong(count).sum() - count.applyAsLong(it.home()))
+        .sum();
   }
 
   private CompletableFuture<OrderReply> send(

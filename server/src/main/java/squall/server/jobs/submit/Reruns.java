@@ -23,6 +23,7 @@ import squall.api.SubmitSweepReply;
 import squall.api.Token;
 import squall.api.scripts.InlineCode;
 import squall.api.scripts.JobScripts;
+import squall.core.filter.Scopes;
 import squall.core.model.BatchIds;
 import squall.core.model.Changes;
 import squall.core.model.Codecs;
@@ -63,7 +64,7 @@ record Reruns(Finder finder, Intake intake) {
     if (!named.isSweep()) {
       throw INVALID.because("A rerun needs a sweep's ID. For one of its jobs, add `indexes`.");
     }
-    Target target = named.states().isEmpty() ? named.inStates("failed") : named;
+    Target target = named.states().isEmpty() ? named.inStates("failed", Scopes.IN_DOUBT) : named;
     request.getSetMap().values().forEach(value -> Checks.noNul("a value of `set`", value));
     if ((request.hasSetupScript() || request.hasFiles()) && request.getSetCount() == 0) {
       throw INVALID.because(
@@ -315,7 +316,9 @@ record Reruns(Finder finder, Intake intake) {
     if (indexes.isEmpty()) {
       throw INVALID.because(
           "There is nothing to rerun: no selected job of %s is %s. Name other states to rerun those."
-              .formatted(target.id(), String.join(" or ", target.states())));
+              .formatted(
+                  target.id(),
+                  String.join(" or ", target.states()).replace(Scopes.IN_DOUBT, "in doubt")));
     }
     SweepDefinition.Builder sweep =
         header.getSweep().toBuilder()
