@@ -46,4 +46,4 @@ The aim was a last result at most 6 minutes later. [The figures](past-runs/campa
 ## Left
 
 - No terminal for `exec`.
-- A worker is found by its name. One who has stolen a worker's token can pose under that name, and so receive a command and its input, or answer falsely. That gives no way into another machine.
+- A worker is found by its name, so one who has stolen a worker's token can answer falsely for a running job's figures and latest output. [A visit needs the lease's secret](bugs/namesake-receives-an-exec.md).

@@ -19,7 +19,9 @@ import squall.api.Machine;
 import squall.api.SetupFailure;
 import squall.api.Tail;
 import squall.api.WorkerStatus;
+import squall.core.model.JobId;
 import squall.core.model.MachineIds;
+import squall.core.proto.Ruling;
 import squall.core.proto.Shape;
 import squall.server.FrontParts;
 import squall.server.board.Fit;
@@ -30,6 +32,8 @@ import squall.server.lease.Tails;
 import squall.server.proto.FitCount;
 import squall.server.proto.SlowQuestion;
 import squall.server.proto.TailRequest;
+import squall.server.route.LeaseChecks;
+import squall.server.route.Partitions;
 
 /** Answers questions about machines by asking every server about its own. */
 public final class SurveyedMachines implements Machines {
@@ -39,6 +43,8 @@ public final class SurveyedMachines implements Machines {
   private static final int SLOW_NAMED = 5;
 
   private final Sessions sessions;
+  private final LeaseChecks leases;
+  private final Partitions partitions;
   private final Survey<SlowQuestion, Fleet> slowOnes;
   private final FleetGrowth growth = new FleetGrowth();
   private final Survey<Shape, FitCount> fits;
@@ -46,6 +52,8 @@ public final class SurveyedMachines implements Machines {
 
   public SurveyedMachines(FrontParts parts, Sessions sessions) {
     this.sessions = sessions;
+    partitions = parts.partitions();
+    leases = new LeaseChecks(partitions);
     Recent<SlowQuestion, Fleet> recentSlow = new Recent<>(parts.loop(), sessions, this::findSlow);
     slowOnes = new Survey<>(parts, "slow", SlowQuestion.parser(), Fleet.parser(), recentSlow);
     Recent<Shape, FitCount> recentFits = Recent.sliced(parts.loop(), sessions, this::countFits);
@@ -143,8 +151,27 @@ public final class SurveyedMachines implements Machines {
                 sessions.newestOf(MachineIds.of(request.getWorker(), request.getInstance())))
             : sessions.alive().filter(it -> it.hello().getWorker().equals(request.getWorker()));
     return Survey.first(
-            workers.map(it -> it.tails().ask(question)).toList(), tail -> !tail.getAbsent())
+            workers.map(it -> askWorker(it, question)).toList(), tail -> !tail.getAbsent())
         .thenApply(heard -> heard.orElse(Tails.ABSENT));
+  }
+
+  /**
+   * Any worker can take another's name, so a visit goes only to one that has the lease's secret.
+   * Once the lease has ended none can begin, and those that go on name their worker's instance.
+   */
+  private CompletableFuture<Tail> askWorker(Session worker, Tail.Builder question) {
+    JobId job = JobId.parse(question.getJobId(), partitions.count());
+    if (job == null || question.getQuestion().getVisit().isEmpty()) {
+      return worker.tails().ask(question);
+    }
+    return leases
+        .judgeHolder(job, question.getQuestion().getEpoch(), worker.pull().secret)
+        .exceptionally(_ -> Ruling.RULING_NOT_HOLDER)
+        .thenCompose(
+            ruling ->
+                ruling == Ruling.RULING_NOT_HOLDER
+                    ? CompletableFuture.completedFuture(Tails.ABSENT)
+                    : worker.tails().ask(question));
   }
 
   private CompletableFuture<FitCount> countFits(Shape shape) {

@@ -41,6 +41,7 @@ import squall.server.jobs.input.Checks;
 import squall.server.jobs.input.References;
 import squall.server.jobs.read.Privacy;
 import squall.server.proto.Place;
+import squall.server.route.LeaseChecks;
 import squall.server.store.PartitionRecords;
 import squall.server.store.Presence;
 import squall.server.store.StoreHealth;

@@ -26,6 +26,7 @@ import squall.server.FrontParts;
 import squall.server.call.Calls;
 import squall.server.call.Refusal;
 import squall.server.proto.Place;
+import squall.server.route.LeaseChecks;
 import squall.server.store.BucketLink;
 import squall.server.store.PartitionRecords;
 

@@ -33,6 +33,7 @@ import squall.server.call.Refusal;
 import squall.server.jobs.input.Checks;
 import squall.server.jobs.input.References;
 import squall.server.proto.Place;
+import squall.server.route.LeaseChecks;
 import squall.server.store.BucketLink;
 import squall.server.store.ObjectStore;
 import squall.server.store.PartitionRecords;
@@ -196,7 +197,7 @@ final class Uploads {
   private CompletableFuture<Uploader> admit(Uploader uploader, Token token) {
     if (!uploader.getJobId().isEmpty()) {
       return leases
-          .judgeUpload(job(uploader), uploader.getEpoch(), uploader.getSecret())
+          .judgeHolder(job(uploader), uploader.getEpoch(), uploader.getSecret())
           .thenApply(
               ruling -> {
                 if (ruling == Ruling.RULING_NOT_HOLDER) {

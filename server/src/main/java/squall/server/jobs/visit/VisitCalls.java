@@ -92,8 +92,13 @@ public record VisitCalls(FrontParts parts, Finder finder, Machines machines) {
                 job -> {
                   TailRequest visit = visitOf(job, key, EXEC, token);
                   return ask(visit)
-                      .thenCompose(_ -> record(id, job, request, visit, token))
-                      .thenCompose(_ -> begin(visit, question -> question.setExec(request)));
+                      .thenApply(
+                          holder -> visit.toBuilder().setInstance(holder.getInstance()).build())
+                      .thenCompose(
+                          held ->
+                              record(id, job, request, held, token)
+                                  .thenCompose(
+                                      _ -> begin(held, question -> question.setExec(request))));
                 });
   }
 

@@ -1,4 +1,4 @@
-package squall.server.objects;
+package squall.server.route;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,7 +13,6 @@ import squall.core.proto.ObjectsReply;
 import squall.core.proto.Query;
 import squall.core.proto.Ruling;
 import squall.server.call.Calls;
-import squall.server.route.Partitions;
 
 /**
  * Finds out whether leases are current. Those that are asked of one partition before the same beat
@@ -31,7 +30,7 @@ public final class LeaseChecks {
     this.partitions = partitions;
   }
 
-  static LeaseKey key(JobId job, int epoch) {
+  public static LeaseKey key(JobId job, int epoch) {
     return LeaseKey.newBuilder()
         .setBatch(job.batch())
         .setIndex(job.index())
@@ -43,8 +42,10 @@ public final class LeaseChecks {
     return check(job, key(job, epoch)).thenApply(ruling -> ruling != Ruling.RULING_STALE);
   }
 
-  /** Whether one who shows this secret may upload under a lease: accepted, stale or not holder. */
-  CompletableFuture<Ruling> judgeUpload(JobId job, int epoch, int secret) {
+  /**
+   * Whether one who shows this secret may act as a lease's holder: accepted, stale or not holder.
+   */
+  public CompletableFuture<Ruling> judgeHolder(JobId job, int epoch, int secret) {
     return check(job, key(job, epoch).toBuilder().setSecret(secret).build());
   }
 
