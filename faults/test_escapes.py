@@ -94,7 +94,8 @@ class RemovedServerTest(FaultTest):
         threading.Thread(target=mock.serve_forever, daemon=True).start()
         return heard
 
-    def test_a_client_that_knows_only_a_removed_server_gives_it_its_token(self) -> None:
+    @KnownIssue("removed-server-is-trusted-by-clients", "the removed server got the token")
+    def test_a_client_gives_no_token_to_a_server_that_was_removed(self) -> None:
         cluster = self.cluster("ab", "--tls", "--replicas", 1, "--partitions", 1)
         cluster.squall("cluster", "remove", "b", "--wait", env=cluster.env(via="b"))
         cluster.stop("b")
@@ -105,4 +106,4 @@ class RemovedServerTest(FaultTest):
 
         secret, _, _pin = cluster.token.partition(".")
         sent = eventually(lambda: secret.encode() in b"".join(heard), 60)
-        self.assertTrue(sent)
+        self.assertFalse(sent, "the removed server got the token")

@@ -6,6 +6,7 @@ from pathlib import Path
 from driver.processes import SQUALL
 from driver.waiting import until
 
+from faults.verdicts import KnownIssue
 from faults.workers import IN_A_CONTAINER, WorkerTest
 
 
@@ -68,7 +69,8 @@ class ConfinedTest(WorkerTest):
         self.output(job)
         self.found_in(project)
 
-    def test_a_stalled_worker_cannot_hide_a_store_that_is_set_later(self) -> None:
+    @KnownIssue("job-reaches-a-folder-store", "the job read the store")
+    def test_the_job_of_a_stalled_worker_reads_no_store_that_is_set_later(self) -> None:
         store = self.host.new_folder("store")
         worker = self.worker()
         job = self.script(f"""touch $T/started; await stored
@@ -81,7 +83,7 @@ class ConfinedTest(WorkerTest):
         self.await_file("looked")
         worker.send(signal.SIGCONT)
 
-        self.assertIn("the vectors", self.output(job))
+        self.assertNotIn("the vectors", self.output(job), "the job read the store")
 
     def read_later_cluster(self, to_worker: signal.Signals) -> str:
         later = self.host.new_path("later")

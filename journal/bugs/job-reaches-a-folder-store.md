@@ -22,3 +22,7 @@ See `aJobThatBeganBeforeTheStoreWasSetCannotSeeIt` and `test_a_running_job_loses
 **Tried by hand, and it fails.** A worker was stalled, the store was set, and the first file was stored four leases later. The job read it. With the worker running, it read nothing.
 The end of a lease stops no process: only its worker does, and one that is cut off must keep its jobs through an outage. So no wait is long enough.
 That job's view was made before the store had a name, and nothing else of Squall's runs on its machine. Only a view that hides all but some listed folders would help, as `--image` gives, and other jobs are promised their user's files.
+
+**Looked at again** as K18, with the idea that `store set` could refuse while a worker is silent. We did not build it. The servers soon forget a silent worker, and then cannot tell it from a reclaimed machine, while its job runs on.
+To refuse for as long as any lost machine may still be running would never let a preemptible fleet set a store.
+The test, which had come to assert the fault, is an expected failure again: `test_the_job_of_a_stalled_worker_reads_no_store_that_is_set_later`.

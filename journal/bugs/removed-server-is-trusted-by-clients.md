@@ -20,3 +20,6 @@ A new kind of token, with a key pair, would escape the third step. But the inter
 
 **Not chosen.** A server could delete its key as it leaves. That would pass this test, but not mend the bug: a dead server cannot, nor can one under the shipped unit, whose `/etc` is read-only.
 Barred keys in `Squall-Servers` would guard only a client that has heard from another server since the removal.
+
+**Looked at again** as K19. The test, which had come to assert the fault, is an expected failure again. One part can be mended, and has not been tried: a client that runs for long, such as a worker,
+keeps up to 16 servers of earlier lists as spares, and greets them with its token. It would need the barred keys with each list, and a check of them in both clients' handshakes.

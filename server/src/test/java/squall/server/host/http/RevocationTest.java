@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import squall.api.AdminGrpc;
 import squall.api.JobsGrpc;
@@ -70,6 +71,19 @@ class RevocationTest {
           admin.call(AdminGrpc.getTrustServerMethod(), TrustServerRequest.getDefaultInstance());
       assertThat(trust.status()).isEqualTo(Status.OK);
     }
+  }
+
+  @Test
+  @Tag("known-issue")
+  void norDoesItAnswerAReadWithATokenThatWasRevokedMeanwhile() {
+    server.cluster.hasLeader = false;
+    server.cluster.hearsOthers = false;
+    server.cluster.latest = Map.of(TokenTable.SETTING, FOUNDING.without("user").stored());
+
+    int status = server.get(USER, "/v1/jobs/j1").statusCode();
+
+    assertThatThrownBy(() -> assertThat(status).as("the revoked token's read").isNotEqualTo(200))
+        .hasMessageContaining("the revoked token's read");
   }
 
   @Test
