@@ -38,6 +38,37 @@ class SubmittersTest(WorkerTest):
         sweep = self.one.submitted(*options, f"--sbatch={self.host.folder}/job")
         self.assertIn("saved\n", [self.output(f"{sweep}:{index}") for index in (1, 2)])
 
+    def test_a_script_is_silent_only_if_it_writes_nothing_to_its_files_itself(self) -> None:
+        self.worker("--slots=3")
+        shared = self.host.new_folder("shared")
+        steps = "for _ in $(seq 60); do {}; sleep 0.2; done"
+        # The last one's file grows too, as it would if other jobs appended to it.
+        scripts = {
+            "output": steps.format("echo step"),
+            "error": steps.format("echo step >&2"),
+            "hung": "while sleep 0.2; do echo step >> hung.out; done",
+        }
+        jobs = {}
+        for name, lines in scripts.items():
+            header = f"#!/bin/bash\n#SBATCH -o {name}.out\n#SBATCH -e {name}.err\n"
+            script = self.host.write(name, f"{header}{lines}\n")
+            options = ("--export=NONE", f"--cwd={shared}", "--silence=8s", "--array=1")
+            jobs[name] = self.one.submitted(*options, f"--sbatch={script}") + ":1"
+
+        self.output(jobs["output"])
+        self.output(jobs["error"])
+        self.assertIn("neither printed nor saved", self.output(jobs["hung"], "failed"))
+
+    def test_a_script_is_told_the_limits_of_its_attempt(self) -> None:
+        lines = "echo $SLURM_MEM_PER_NODE $SLURM_MEM_PER_CPU"
+        lines += " $((SLURM_JOB_END_TIME - SLURM_JOB_START_TIME))"
+        script = self.host.write("job", f"#!/bin/bash\n#SBATCH --mem-per-cpu=100 -t 10\n{lines}\n")
+        job = self.one.submitted("--export=NONE", f"--sbatch={script}")
+        self.one.squall("update", job, "--memory=200M", "--timeout=20m")
+        self.worker()
+
+        self.assertEqual("200 200 1200\n", self.output(job))
+
     def test_make_builds_the_sources_of_an_input_again(self) -> None:
         self.worker()
         self.check_make("--cwd={build}", "make")

@@ -143,6 +143,8 @@ final class DeskScript {
     variables.put("SQUALL_EPOCH", "0");
     variables.put("SQUALL_ATTEMPT", "1");
     variables.put("SQUALL_SLOTS", Integer.toString(Math.max(1, job.getSpec().getSlots())));
+    variables.put("SQUALL_MEMORY_MIB", Integer.toString(job.getSpec().getMemoryMib()));
+    variables.put("SQUALL_TIMEOUT_MS", Long.toString(job.getSpec().getTimeoutMs()));
     if (job.hasIndex()) {
       variables.put("SQUALL_INDEX", Integer.toString(job.getIndex()));
     }

@@ -15,6 +15,12 @@ export SLURM_JOB_NODELIST="$SLURMD_NODENAME" SLURM_NODELIST="$SLURMD_NODENAME"
 export SLURM_TOPOLOGY_ADDR="$SLURMD_NODENAME" SLURM_TOPOLOGY_ADDR_PATTERN=node SLURM_PRIO_PROCESS=0
 export SLURM_JOB_PARTITION="${SLURM_JOB_PARTITION:-squall}" SLURM_JOB_QOS="${SLURM_JOB_QOS:-normal}"
 export SLURM_JOB_ACCOUNT="${SLURM_JOB_ACCOUNT:-default}" HOSTNAME="$SLURMD_NODENAME"
+# Its limits may have changed since it was submitted.
+if [ "${SQUALL_MEMORY_MIB:-0}" -gt 0 ] && [ "$SQUALL_MEMORY_MIB" != "${SLURM_MEM_PER_NODE:-}" ]; then
+  export SLURM_MEM_PER_NODE="$SQUALL_MEMORY_MIB"
+  [ -z "${SLURM_MEM_PER_CPU:-}" ] || export SLURM_MEM_PER_CPU=$((SQUALL_MEMORY_MIB / SQUALL_SLOTS))
+fi
+[ -z "${SQUALL_TIMEOUT_MS:-}" ] || _limit_s=$((SQUALL_TIMEOUT_MS / 1000))
 # Slurm gives a job with no limit a year.
 export SLURM_JOB_END_TIME=$((SLURM_JOB_START_TIME + (${_limit_s:-0} > 0 ? _limit_s : 31536000)))
 export ENVIRONMENT="${ENVIRONMENT:-BATCH}"
@@ -106,14 +112,18 @@ run() {
   trap '' HUP INT QUIT ABRT ALRM TERM USR1 USR2
   _following=
   [ -z "${_live:-}" ] || follow "$_out" "${_before_out:-0}"
+  # The worker's ScriptStreams watches these descriptors, to tell whether the script is silent.
+  [ -z "$_out" ] || exec 5>>"$_out"
+  [ -z "$_err" ] || exec 6>>"$_err"
   (
     trap - HUP INT QUIT ABRT ALRM TERM USR1 USR2
     exec 8<&-
-    [ -z "$_out" ] || exec >>"$_out" || exit
-    [ -z "$_err" ] || exec 2>>"$_err" || exit
+    [ -z "$_out" ] || exec >&5 5>&-
+    [ -z "$_err" ] || exec 2>&6 6>&-
     start "$_script" "$@"
   )
   _status=$?
+  exec 5>&- 6>&-
   if [ -n "$_following" ]; then
     kill -KILL "$_following" 2>/dev/null
     read -r _following <&8

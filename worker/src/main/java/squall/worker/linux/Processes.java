@@ -78,6 +78,11 @@ public final class Processes {
     return at < 0 ? "" : all.substring(at + name.length() + 2, all.indexOf(0, at + 1));
   }
 
+  /** Where it has got to in a file that it has open, or 0 if that is not known. */
+  public static long offset(int pid, int descriptor) {
+    return Long.parseLong(field("\n" + read("/proc/" + pid + "/fdinfo/" + descriptor), "pos:"));
+  }
+
   /** A name for its user namespace, which it keeps until it is collected, or else "". */
   public static String userNamespace(int pid) {
     try {

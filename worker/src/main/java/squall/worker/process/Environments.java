@@ -71,6 +71,8 @@ public final class Environments {
     variables.put("SQUALL_EPOCH", String.valueOf(lease.getEpoch()));
     variables.put("SQUALL_ATTEMPT", String.valueOf(lease.getAttempt()));
     variables.put("SQUALL_SLOTS", String.valueOf(Math.max(1, lease.getSpec().getSlots())));
+    variables.put("SQUALL_MEMORY_MIB", String.valueOf(lease.getSpec().getMemoryMib()));
+    variables.put("SQUALL_TIMEOUT_MS", String.valueOf(lease.getSpec().getTimeoutMs()));
     variables.put(JOB_DIR, folder.work().toString());
     variables.put("SQUALL_CHECKPOINT", folder.checkpoint().toString());
     variables.put("SQUALL_SAVER", folder.saver().toString());

@@ -35,6 +35,7 @@ import squall.worker.process.outputs.ResultFile;
 import squall.worker.process.outputs.UploadWatch;
 import squall.worker.process.saves.SaveChannel;
 import squall.worker.process.tree.ProcessTree;
+import squall.worker.process.tree.ScriptStreams;
 import squall.worker.process.tree.Supervisor;
 
 /**
@@ -282,6 +283,9 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
 
   private void onStarted(ProcessTree started) {
     tree = started;
+    if (ScriptStreams.areKeptBy(site.lease)) {
+      started.watchScriptStreams();
+    }
     guests = new Guests(site, started);
     events.started();
     saves.onStarted(started);

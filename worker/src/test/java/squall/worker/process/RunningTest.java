@@ -91,6 +91,8 @@ class RunningTest extends Bench {
             "SQUALL_INDEX",
             "SQUALL_PARAM_TEST_NAME",
             "SQUALL_SLOTS",
+            "SQUALL_MEMORY_MIB",
+            "SQUALL_TIMEOUT_MS",
             "SQUALL_WORKER",
             "SQUALL_JOB_DIR",
             "SQUALL_CHECKPOINT",

@@ -122,6 +122,7 @@ public final class ProcessTree {
   private long cpuMicros;
   private long writtenBytes;
   private long heardMs;
+  private @Nullable ScriptStreams streams;
 
   /** Its command has ended, and is or is about to be collected. */
   private volatile boolean exited;
@@ -216,7 +217,19 @@ public final class ProcessTree {
   /** Since it last printed or saved, on the clock of its time limit. */
   public long silentMs() {
     drainOutput();
+    lookAtStreams();
     return loop.nowMs() - heardMs;
+  }
+
+  /** From now on, what its Slurm script writes to its output files counts as printed. */
+  public void watchScriptStreams() {
+    streams = new ScriptStreams(root.pid());
+  }
+
+  private void lookAtStreams() {
+    if (streams != null && !exited && streams.haveMoved()) {
+      heardMs = loop.nowMs();
+    }
   }
 
   public void noteSave() {
@@ -320,6 +333,7 @@ public final class ProcessTree {
   }
 
   private void sample(int limitMib) {
+    lookAtStreams();
     List<Integer> members = members(LIMITED_SAMPLE_MS);
     memory.sample(
         members,
