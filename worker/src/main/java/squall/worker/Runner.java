@@ -93,6 +93,12 @@ public interface Runner {
     void stop(Outcome reason);
 
     /**
+     * Other work may have taken the job's place, so the stop that follows gives it no chance to
+     * clean up: it would remove what that work has made.
+     */
+    default void withholdGrace() {}
+
+    /**
      * Ends the job as a failure, with all that a timeout keeps, unless it has ended or was stopped.
      *
      * @param how a timeout, for its silence; or aborted, by a user

@@ -148,6 +148,7 @@ public final class FakeMachine implements Runner {
     boolean ended;
     boolean tidying;
     boolean stoppedBeforeTidying;
+    boolean hasGrace = true;
     public boolean toldWorkerToStop;
     private boolean interrupted;
     private final Events events;
@@ -161,6 +162,11 @@ public final class FakeMachine implements Runner {
     public void launch(Lease equipped) {
       lease = equipped;
       var _ = run(this);
+    }
+
+    @Override
+    public void withholdGrace() {
+      hasGrace = false;
     }
 
     void save(String text) {

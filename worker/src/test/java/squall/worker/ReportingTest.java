@@ -152,6 +152,22 @@ class ReportingTest {
   }
 
   @Test
+  void onlyACopyThatIsStoppedInTimeMayCleanUp() {
+    List<FakeJob> jobs = cluster.sweep(3, HOUR);
+    time.advance(60_000);
+    jobs.get(0).state = JOB_STATE_CANCELLED;
+    time.advance(15_000);
+
+    machine.process.pauseFor(40_000);
+    jobs.get(1).state = JOB_STATE_CANCELLED;
+    time.advance(60_000);
+
+    assertThat(machine.copies.subList(0, 3))
+        .map(copy -> copy.stoppedFor + " " + copy.hasGrace)
+        .containsExactly("OUTCOME_CANCELLED true", "OUTCOME_CANCELLED false", "OUTCOME_LOST false");
+  }
+
+  @Test
   void aNewEpochStartsOnceTheOldCopyIsGone() {
     FakeJob job = cluster.submit(60_000);
     machine.stopMs = 3_000;

@@ -243,6 +243,12 @@ public final class HeldLease {
     interrupt(reason());
   }
 
+  void withholdGrace() {
+    if (copy instanceof Copy.Running(Runner.Run run)) {
+      run.withholdGrace();
+    }
+  }
+
   /** Stops its job even if that has come to its own end. The runner hears of it once. */
   void stop(Outcome how, HandBackReason why) {
     boolean first = !isStopped();

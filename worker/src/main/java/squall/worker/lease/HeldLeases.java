@@ -419,6 +419,9 @@ public final class HeldLeases {
       LeaseReports.afterLoss(held).map(held::epilogue).ifPresent(sender::post);
     }
     capacity.freeUnstarted(held);
+    if (reason == Outcome.OUTCOME_LOST || renewals.wasOutOfTouch()) {
+      held.withholdGrace();
+    }
     held.close(reason);
     forgetIfDone(held);
   }

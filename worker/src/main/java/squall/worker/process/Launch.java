@@ -222,6 +222,12 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
     }
   }
 
+  void withholdGrace() {
+    if (tree != null) {
+      tree.withholdGrace();
+    }
+  }
+
   long silentMs() {
     return tree == null ? 0 : tree.silentMs();
   }

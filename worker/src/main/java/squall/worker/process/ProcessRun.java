@@ -109,6 +109,18 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
   }
 
   @Override
+  public void withholdGrace() {
+    context
+        .loop()
+        .execute(
+            () -> {
+              if (launch != null) {
+                launch.withholdGrace();
+              }
+            });
+  }
+
+  @Override
   public void extendTimeout(long timeoutMs) {
     context.loop().execute(() -> timeout.extend(timeoutMs));
   }

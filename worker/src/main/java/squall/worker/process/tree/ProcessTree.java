@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import squall.api.Durations;
 import squall.api.Outcome;
@@ -42,6 +43,10 @@ public final class ProcessTree {
 
   /** A process may be stuck in the kernel, or have become a user whom we may not kill. */
   private static final long UNKILLABLE_MS = 30_000;
+
+  /** These pass a TERM on to a container that is out of our reach, and that a KILL would leave. */
+  private static final Set<String> CONTAINER_CLIENTS =
+      Set.of("docker", "docker-compose", "podman", "nerdctl");
 
   public static final int KILLED = 128 + 9;
 
@@ -130,6 +135,7 @@ public final class ProcessTree {
   /** Why it was stopped. This is added to the output last, where no flood can bury it. */
   private String epitaph = "";
 
+  private boolean hasGrace = true;
   private boolean stopping;
   private boolean inGrace;
   private boolean killing;
@@ -196,9 +202,18 @@ public final class ProcessTree {
     members().stream().filter(members::add).forEach(Signal.STOP::sendTo);
     // Children first, as the kernel sends HUP to a stopped group whose parent dies.
     for (int pid : members.reversed()) {
-      Signal.TERM.sendTo(pid);
-      Signal.CONT.sendTo(pid);
+      if (hasGrace || CONTAINER_CLIENTS.contains(Processes.name(pid))) {
+        Signal.TERM.sendTo(pid);
+        Signal.CONT.sendTo(pid);
+      } else {
+        Signal.KILL.sendTo(pid);
+      }
     }
+  }
+
+  /** Has {@link #stop} send KILL in place of TERM. */
+  public void withholdGrace() {
+    hasGrace = false;
   }
 
   public int commandPid() {

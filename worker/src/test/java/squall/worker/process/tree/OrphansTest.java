@@ -63,6 +63,21 @@ class OrphansTest extends Bench {
   }
 
   @Test
+  void withNoGraceOnlyAContainersClientGetsTerm() throws Exception {
+    String text =
+        """
+        cp /bin/sh docker
+        trap 'echo tidy' TERM EXIT
+        ./docker -c 'trap "echo passed on; exit" TERM; sleep 600 & echo ready; while :; do :; done'
+        echo saw its end
+        """;
+    Job job = start(script(text)).saying("ready");
+    job.run.withholdGrace();
+    job.run.stop(OUTCOME_CANCELLED);
+    assertThat(job.end().output()).isEqualTo("ready\npassed on\n");
+  }
+
+  @Test
   void closingTheRunnerLeavesNoProcessAndNoFolder() throws Exception {
     start(script(FAMILY + "wait")).saying("ready");
     close();
