@@ -263,6 +263,18 @@ class CampaignTest {
   }
 
   @Test
+  void aKeyCoversTheCommandsThatAScriptIgnores(@TempDir Path desk) throws IOException {
+    Path script = Files.writeString(desk.resolve("job"), "#!/bin/sh\nmodule load fw\ntrue\n");
+    String submit = "submit --key=ignores --export=NONE --sbatch=" + script;
+    String first = cluster.squall((submit + " --sbatch-ignore=module,qos").split(" ")).ok();
+
+    assertThat(cluster.squall((submit + " --sbatch-ignore=qos,module").split(" ")).ok())
+        .isEqualTo(first);
+    assertThat(cluster.squall(submit.split(" ")).err()).contains("used before");
+    cluster.squall("wait", first).ok();
+  }
+
+  @Test
   void inheritedVariablesAreInNoKeysDigestAndNoExport(@TempDir Path desk) throws IOException {
     Path script = Files.writeString(desk.resolve("job"), "#!/bin/sh\necho $FW\n");
     String[] words = {"submit", "--cluster=" + cluster.dir(), "--key=path", "--sbatch=" + script};

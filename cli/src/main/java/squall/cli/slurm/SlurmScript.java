@@ -33,6 +33,8 @@ public final class SlurmScript {
   /** The command states the choice of variables, so that a key's digest covers it. */
   private static final String CHOICE_MARK = "_export=";
 
+  private static final String IGNORED_MARK = "; _ignored=";
+
   private final List<String> ignored;
   private final Path file;
   private final String name;
@@ -159,7 +161,8 @@ public final class SlurmScript {
     if (isSweep) {
       variables.setSweep(indexes);
     }
-    String start = CHOICE_MARK + choice + "; _limit_s=%d; ".formatted(job.getTimeoutMs() / 1_000);
+    String start = CHOICE_MARK + choice + statedIgnored();
+    start += "_limit_s=%d; ".formatted(job.getTimeoutMs() / 1_000);
     start += translation.isOutputLive ? "_live=1; " : "_live=; ";
     start += ". \"$SQUALL_JOB_DIR/.slurm/job.sh\"; ";
     if (changesFolder) {
@@ -179,12 +182,20 @@ public final class SlurmScript {
 
   /**
    * Whether this submission agrees with the choices in an earlier one's shell text. That of 0.5.0
-   * states none. A repeat that makes no choice of variables agrees with any.
+   * states none, and that of some later builds not what it ignores. A repeat that makes no choice
+   * of variables agrees with any.
    */
   boolean agreesWith(String start) {
     return !start.startsWith(CHOICE_MARK)
         || (start.endsWith(streamsAndArguments())
+            && (!start.contains(IGNORED_MARK) || start.contains(statedIgnored()))
             && (choice == Choice.UNMADE || start.startsWith(CHOICE_MARK + choice + ";")));
+  }
+
+  /** Not "export", which --export adds, and whose effect the choice of variables states. */
+  private String statedIgnored() {
+    Stream<String> names = ignored.stream().filter(it -> !it.equals("export")).distinct().sorted();
+    return IGNORED_MARK + Text.shell(names.collect(Collectors.joining(","))) + "; ";
   }
 
   private String streamsAndArguments() {
