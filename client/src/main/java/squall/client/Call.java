@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -157,7 +158,7 @@ final class Call<Q, R> {
   private void checkOn(Attempt attempt) {
     // A call that outlasts several attempts may just be long, and must not go to every server.
     Duration patience = pace.patience().multipliedBy(1L << Math.min(silences / 4, 3));
-    if (attempt.server.isConnected() && since(attempt.startNanos).compareTo(patience) < 0) {
+    if (attempt.seemsAlive() && since(attempt.startNanos).compareTo(patience) < 0) {
       after(Pace.QUICK.patience(), () -> checkOn(attempt));
       return;
     }
@@ -211,17 +212,18 @@ final class Call<Q, R> {
   }
 
   /** The refused attempt saved nothing. A long poll gets its repeat too, however late it is. */
-  private void renewAndRepeat(String refused) {
+  private void renewAndRepeat(Server server, String refused) {
     renewals++;
     cancelTimer();
     var unused =
         caller
             .credential()
-            .renew(refused)
-            .whenComplete((renewed, failure) -> caller.run(answer, () -> afterRenewal(failure)));
+            .renew(refused, server)
+            .whenComplete(
+                (renewed, failure) -> caller.run(answer, () -> afterRenewal(server, failure)));
   }
 
-  private void afterRenewal(@Nullable Throwable failure) {
+  private void afterRenewal(Server server, @Nullable Throwable failure) {
     if (ended) {
       return;
     }
@@ -230,7 +232,9 @@ final class Call<Q, R> {
     } else if (failure == null) {
       attempt();
     } else if (Throwables.getRootCause(failure) instanceof SquallException refused) {
-      onVerdict(refused);
+      renewals -= refused.isTemporary() ? 1 : 0;
+      waitingToRetry = false;
+      onFailure(server, refused);
     } else {
       onVerdict(
           new SquallException(
@@ -372,6 +376,7 @@ final class Call<Q, R> {
 
     private @Nullable R reply;
     private String secret = "";
+    private OptionalLong pingedNanos = OptionalLong.empty();
 
     Attempt(Server server, boolean atLeader) {
       this.server = server;
@@ -414,6 +419,17 @@ final class Call<Q, R> {
       call.request(1);
       call.sendMessage(request);
       call.halfClose();
+    }
+
+    /** A scan's silence says nothing of its server, which must answer a ping at each look. */
+    boolean seemsAlive() {
+      if (!server.isConnected() || !pace.isScan()) {
+        return server.isConnected();
+      }
+      boolean hasAnswered = pingedNanos.stream().allMatch(server::wasHeardSince);
+      pingedNanos = OptionalLong.of(System.nanoTime());
+      server.channel().greet();
+      return hasAnswered;
     }
 
     boolean wasSent() {
@@ -473,7 +489,7 @@ final class Call<Q, R> {
         SquallException failure = Failures.of(server.url(), status, trailers);
         lostAnOutcome |= failure.code() == Status.Code.UNAVAILABLE && wasSent();
         if (mayRenewAfter(failure)) {
-          renewAndRepeat(secret);
+          renewAndRepeat(server, secret);
         } else {
           onFailure(server, failure);
         }

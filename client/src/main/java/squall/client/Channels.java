@@ -158,9 +158,9 @@ public final class Channels implements AutoCloseable {
     String pin = settings.token().pin();
     try {
       if (pin != null) {
-        builder.trustManager(new PinnedTrust(pin));
+        builder.trustManager(PinnedTrust.ofPin(pin));
       } else if (settings.caFile() != null) {
-        builder.trustManager(settings.caFile().toFile());
+        builder.trustManager(CaFile.read(settings.caFile()).trust());
       }
       return builder.build();
     } catch (SSLException | IllegalArgumentException e) {

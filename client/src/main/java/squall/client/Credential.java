@@ -1,5 +1,7 @@
 package squall.client;
 
+import java.net.InetAddress;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** The secret that new connections show. A login's is replaced once it is refused. Thread-safe. */
@@ -21,16 +23,23 @@ final class Credential {
     return settings.login() != null;
   }
 
-  /** All calls that were refused share one renewal, on a thread of its own. */
-  synchronized CompletableFuture<?> renew(String refused) {
+  /**
+   * All calls that were refused share one renewal, on a thread of its own. It goes to the server
+   * that has just refused, and so is there.
+   */
+  synchronized CompletableFuture<?> renew(String refused, Server at) {
     StoredLogin login = settings.login();
     if (login == null || !secret.equals(refused)) {
       return CompletableFuture.completedFuture(true);
     }
     if (renewal.isDone()) {
-      LoginCalls calls = new LoginCalls(settings.servers(), settings.caFile());
+      Optional<InetAddress> address = at.address();
       renewal =
-          CompletableFuture.runAsync(() -> secret = login.renew(refused, calls), Credential::start);
+          CompletableFuture.runAsync(
+              () ->
+                  secret =
+                      login.renew(refused, LoginCalls.at(at.url(), address, settings.caFile())),
+              Credential::start);
     }
     return renewal;
   }

@@ -39,6 +39,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicReference;
@@ -185,6 +186,11 @@ public final class FrameChannel extends io.grpc.Channel implements AutoCloseable
   /** False also for a frozen server, whose kernel accepts connections. Only its loop may ask. */
   boolean isConnected() {
     return connection != null && connection.greeted;
+  }
+
+  /** Only its loop may ask. */
+  Optional<InetAddress> address() {
+    return Optional.ofNullable(connection).flatMap(it -> it.addresses.stream().findFirst());
   }
 
   /** Whether its last dial ended on a certificate that is not trusted. Only its loop may ask. */

@@ -1,26 +1,25 @@
 package squall.client;
 
+import com.google.common.net.InetAddresses;
 import io.grpc.Status;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.HttpURLConnection;
+import java.net.InetAddress;
 import java.net.Proxy;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.Certificate;
-import java.security.cert.CertificateFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLSocketFactory;
-import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.TrustManager;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +41,16 @@ public final class LoginCalls {
   public LoginCalls(List<ServerUrl> servers, @Nullable Path caFile) {
     this.servers = new ArrayList<>(servers);
     this.caFile = caFile;
+  }
+
+  /**
+   * At one server, and unless its name must be checked, at that address of the many it may have.
+   */
+  static LoginCalls at(ServerUrl server, Optional<InetAddress> address, @Nullable Path caFile) {
+    boolean needsName = server.tls() && (caFile == null || CaFile.read(caFile).checksNames());
+    String host =
+        address.filter(it -> !needsName).map(InetAddresses::toUriString).orElse(server.host());
+    return new LoginCalls(List.of(new ServerUrl(server.tls(), host, server.port())), caFile);
   }
 
   /** Begins the device flow. The reply has the fields of a BeginLoginReply. */
@@ -88,7 +97,7 @@ public final class LoginCalls {
       throws IOException {
     var http = (HttpURLConnection) URI.create(server + path).toURL().openConnection(Proxy.NO_PROXY);
     if (http instanceof HttpsURLConnection https && caFile != null) {
-      https.setSSLSocketFactory(trusting(caFile));
+      trust(https, CaFile.read(caFile));
     }
     http.setConnectTimeout(CONNECT_MS);
     http.setReadTimeout(READ_MS);
@@ -130,20 +139,16 @@ public final class LoginCalls {
     };
   }
 
-  private static SSLSocketFactory trusting(Path caFile) {
-    try (InputStream pem = Files.newInputStream(caFile)) {
-      KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
-      trusted.load(null, null);
-      for (Certificate each : CertificateFactory.getInstance("X.509").generateCertificates(pem)) {
-        trusted.setCertificateEntry("ca" + trusted.size(), each);
-      }
-      var managers = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-      managers.init(trusted);
+  private static void trust(HttpsURLConnection https, CaFile trusted) {
+    try {
       SSLContext context = SSLContext.getInstance("TLS");
-      context.init(null, managers.getTrustManagers(), null);
-      return context.getSocketFactory();
-    } catch (GeneralSecurityException | IOException e) {
-      throw new IllegalArgumentException("No certificates can be read from " + caFile + ".", e);
+      context.init(null, new TrustManager[] {trusted.trust()}, null);
+      https.setSSLSocketFactory(context.getSocketFactory());
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("TLS cannot be set up.", e);
+    }
+    if (!trusted.checksNames()) {
+      https.setHostnameVerifier((host, session) -> true);
     }
   }
 }

@@ -89,6 +89,11 @@ record Pace(Duration patience, Duration limit) {
     return patience.compareTo(SCAN.patience) >= 0;
   }
 
+  /** Whether it is long, and yet may be sent to a second server at any time. */
+  boolean isScan() {
+    return equals(SCAN) || equals(COMPARISON);
+  }
+
   private Pace after(Duration wait) {
     return new Pace(patience.plus(wait), limit.plus(wait));
   }

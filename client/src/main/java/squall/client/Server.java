@@ -2,8 +2,10 @@ package squall.client;
 
 import io.grpc.MethodDescriptor;
 import io.netty.channel.EventLoop;
+import java.net.InetAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import squall.api.Methods;
@@ -76,6 +78,11 @@ final class Server {
 
   boolean isConnected() {
     return channel != null && channel.isConnected();
+  }
+
+  /** Which of its host's addresses it is connected to. */
+  Optional<InetAddress> address() {
+    return Optional.ofNullable(channel).flatMap(FrameChannel::address);
   }
 
   boolean isUntrusted() {

@@ -92,6 +92,12 @@ final class Servers {
 
   /** The best server that is not {@code busy}. */
   Optional<Server> best(Predicate<Server> busy) {
+    if (channels.credential().canBeRenewed()) {
+      // None recognises a token that has expired, but any can renew it.
+      spares.values().stream()
+          .filter(spare -> spare.isConnected() && !order.contains(spare))
+          .forEach(order::add);
+    }
     return order.stream().filter(busy.negate()).findFirst();
   }
 
@@ -180,8 +186,13 @@ final class Servers {
     if (lists.listed.isEmpty() && given.size() >= ENOUGH_WAYS) {
       return Set.of();
     }
+    StoredLogin login = channels.settings().login();
+    Set<ServerUrl> known =
+        login == null || !lists.listed.isEmpty()
+            ? lists.everListed
+            : Set.copyOf(login.knownServers());
     return Sets.union(
-        Sets.difference(lists.everListed, given), Sets.difference(given, Set.copyOf(lists.listed)));
+        Sets.difference(known, given), Sets.difference(given, Set.copyOf(lists.listed)));
   }
 
   private Server newServer(ServerUrl url) {

@@ -101,6 +101,17 @@ public final class StoredLogin {
     return ServerUrl.parseList(field("named"));
   }
 
+  /**
+   * Those, and then the ones that they listed, unless these would be sent its token unprotected.
+   */
+  List<ServerUrl> knownServers() {
+    boolean needsTls = servers().stream().anyMatch(ServerUrl::tls);
+    return ServerUrl.parseList(field("named") + "," + field("servers")).stream()
+        .filter(url -> url.tls() || !needsTls)
+        .distinct()
+        .toList();
+  }
+
   /** Its token is never sent to other servers than these, and those that they listed. */
   public boolean isFor(List<ServerUrl> urls) {
     return ServerUrl.parseList(field("named") + "," + field("servers")).containsAll(urls);
@@ -140,7 +151,7 @@ public final class StoredLogin {
           StoredLogin last = read(file).orElse(this);
           Files.deleteIfExists(file);
           try {
-            new LoginCalls(servers(), caFile()).logout(last.token(), last.field("ticket"));
+            new LoginCalls(knownServers(), caFile()).logout(last.token(), last.field("ticket"));
           } finally {
             Files.deleteIfExists(certificates());
           }

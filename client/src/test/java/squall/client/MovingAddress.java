@@ -14,6 +14,8 @@ final class MovingAddress implements AutoCloseable {
   private final List<Socket> accepted = new CopyOnWriteArrayList<>();
   private final CompletableFuture<ServerUrl> target = new CompletableFuture<>();
 
+  private volatile boolean frozen;
+
   MovingAddress() throws IOException {
     Thread.startVirtualThread(this::serve);
   }
@@ -27,6 +29,11 @@ final class MovingAddress implements AutoCloseable {
     for (Socket socket : accepted) {
       socket.close();
     }
+  }
+
+  /** Its connections stay open, and pass nothing on. */
+  void freeze() {
+    frozen = true;
   }
 
   private void serve() {
@@ -44,9 +51,12 @@ final class MovingAddress implements AutoCloseable {
     }
   }
 
-  private static void copy(Socket from, Socket to) {
+  private void copy(Socket from, Socket to) {
     try (to) {
-      from.getInputStream().transferTo(to.getOutputStream());
+      byte[] bytes = new byte[8192];
+      for (int count; (count = from.getInputStream().read(bytes)) > 0; ) {
+        to.getOutputStream().write(bytes, 0, frozen ? 0 : count);
+      }
     } catch (IOException e) {
       // One end has hung up.
     }

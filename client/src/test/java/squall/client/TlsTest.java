@@ -33,6 +33,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import squall.api.Job;
 import squall.api.JobsGrpc;
+import squall.server.host.security.Authority;
 import squall.server.host.security.TlsFiles;
 
 @Timeout(30)
@@ -67,6 +68,30 @@ class TlsTest {
         file, "-----BEGIN CERTIFICATE-----\n" + pem + "\n-----END CERTIFICATE-----\n");
     assertThat(call(server(ca, "127.0.0.1"), "secret", file)).isEqualTo("j1-0");
     assertUntrusted(() -> call(server(ca, "elsewhere.invalid"), "secret", file));
+  }
+
+  @Test
+  void aClustersOwnCaFileHoldsUnderAnyHostName(@TempDir Path dir) throws Exception {
+    Authority own = Authority.create("1", List.of("a.invalid"));
+    String pem = Base64.getMimeEncoder().encodeToString(own.certificate().getEncoded());
+    Path file = dir.resolve("ca.pem");
+    Files.writeString(
+        file, "-----BEGIN CERTIFICATE-----\n" + pem + "\n-----END CERTIFICATE-----\n");
+    List<String> hosts = List.of("b.invalid");
+    Authority.Issued added = own.permitting(hosts).issue("b", hosts);
+    Authority.Issued forged = Authority.create("1", hosts).issue("b", hosts);
+
+    try (FakeServer real = new FakeServer(new TlsFiles(added.chain(), added.key(), Instant.MAX));
+        FakeServer fake = new FakeServer(new TlsFiles(forged.chain(), forged.key(), Instant.MAX))) {
+      assertThat(call(real, "secret", file)).isEqualTo("j1-0");
+      assertUntrusted(() -> call(fake, "secret", file));
+      assertThatExceptionOfType(SquallException.class)
+          .isThrownBy(new LoginCalls(List.of(real.url()), file)::begin)
+          .withMessageNotContaining("trusted");
+      assertThatExceptionOfType(SquallException.class)
+          .isThrownBy(new LoginCalls(List.of(fake.url()), file)::begin)
+          .withMessageContaining("trusted");
+    }
   }
 
   @Test
@@ -143,10 +168,15 @@ class TlsTest {
   }
 
   private String call(Identity identity, String token, @Nullable Path caFile) throws Exception {
-    try (FakeServer server = new FakeServer(tls(identity));
-        SquallClient client =
-            SquallClient.connect(
-                ConnectionSettings.of(server.url().toString(), token).withCaFile(caFile))) {
+    try (FakeServer server = new FakeServer(tls(identity))) {
+      return call(server, token, caFile);
+    }
+  }
+
+  private static String call(FakeServer server, String token, @Nullable Path caFile) {
+    try (SquallClient client =
+        SquallClient.connect(
+            ConnectionSettings.of(server.url().toString(), token).withCaFile(caFile))) {
       server.on(JobsGrpc.getGetJobMethod(), job -> Job.newBuilder().setId(job.getId()).build());
       return client.job("j1-0").getId();
     }

@@ -12,6 +12,9 @@ import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.PlainJWT;
 import com.nimbusds.jwt.SignedJWT;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -282,6 +285,41 @@ class SignInTest {
     assertThat(wait.get().exitCode()).as(wait.get().err()).isEqualTo(1);
     assertThat(cluster.squall("token", "list").ok().lines().filter(it -> it.startsWith("dev:")))
         .hasSize(1);
+  }
+
+  @Test
+  void aLoginIsRenewedAndEndedAtAListedServerOnceTheNamedOneIsGone() throws Exception {
+    login("dev", provider.person("dev", "devs")).ok();
+    String token = token("dev");
+    cluster.squall("sso", "grant", "devs", "--max-priority", "0").ok();
+    eventually(() -> !works(0, token) && !works(1, token) && !works(2, token));
+    try (Stream<Path> files = Files.list(home.resolve("dev/.squall/logins"));
+        Socket refuses = new Socket()) {
+      refuses.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+      Path file = files.filter(it -> it.toString().endsWith(".json")).findFirst().orElseThrow();
+      String gone = "$1:" + refuses.getLocalPort();
+      Files.writeString(
+          file, Files.readString(file).replaceAll("(\"named\"[^/]+//[^:]+):\\d+", gone));
+
+      submit("dev", "fw-gone");
+      as("dev", "logout").ok();
+    }
+  }
+
+  @Test
+  void aCallOutlastsManyFailedRenewals() throws Exception {
+    login("dev", provider.person("dev", "devs")).ok();
+    String token = token("dev");
+    cluster.squall("sso", "grant", "devs", "--max-priority", "0").ok();
+    eventually(() -> !works(0, token));
+    provider.down = true;
+    int asked = provider.requests.get();
+
+    Future<String> sweep = threads.submit(() -> submit("dev", "fw-down"));
+    eventually(() -> provider.requests.get() >= asked + 10 || sweep.isDone());
+    provider.down = false;
+
+    assertThat(sweep.get()).isNotEmpty();
   }
 
   @Test
