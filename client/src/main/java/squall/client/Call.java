@@ -20,6 +20,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import squall.api.Durations;
+import squall.api.SilentWorkers;
 
 /**
  * One call, from its first attempt to its answer. Runs on the client's thread.
@@ -67,6 +68,9 @@ final class Call<Q, R> {
 
   /** An attempt that was sent has ended with no word of what became of it. */
   private boolean lostAnOutcome;
+
+  /** The job's worker, if a server has found it silent. */
+  private @Nullable String silentWorker;
 
   private boolean waitingToRetry;
   private boolean awaitsBudget;
@@ -191,6 +195,7 @@ final class Call<Q, R> {
       retryAfter(failure.retryAfter().orElse(backoff()));
       return;
     }
+    silentWorker = SilentWorkers.namedIn(String.valueOf(failure.getMessage())).orElse(silentWorker);
     lastFailures.put(server.url().toString(), failure);
     caller.servers().demote(server);
     if (lastFailures.size() >= caller.servers().count()
@@ -312,6 +317,8 @@ final class Call<Q, R> {
       after(Pace.QUICK.patience(), this::giveUp);
     } else if (refusal != null && !lostAnOutcome && open.stream().noneMatch(Attempt::wasSent)) {
       fail(refusal);
+    } else if (silentWorker != null) {
+      fail(Failures.silentWorker(silentWorker));
     } else {
       String message =
           "The cluster did not answer within %s.\n%s"

@@ -8,6 +8,7 @@ import java.security.cert.CertificateException;
 import java.util.Objects;
 import java.util.Set;
 import squall.api.Methods;
+import squall.api.SilentWorkers;
 
 /** Puts gRPC's failures into words for the user. */
 final class Failures {
@@ -45,6 +46,13 @@ final class Failures {
 
   static SquallException silence(ServerUrl server) {
     return new SquallException(Status.Code.DEADLINE_EXCEEDED, server + ": no answer");
+  }
+
+  static SquallException silentWorker(String worker) {
+    return new SquallException(
+        Status.Code.DEADLINE_EXCEEDED,
+        SilentWorkers.refusal(worker)
+            + " Its machine may be frozen or cut off. If so, its jobs lose their leases soon.");
   }
 
   static SquallException neverSent(ServerUrl server) {

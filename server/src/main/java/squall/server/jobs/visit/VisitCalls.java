@@ -28,6 +28,7 @@ import squall.api.Question;
 import squall.api.Question.KindCase;
 import squall.api.ReadVisitRequest;
 import squall.api.Selector;
+import squall.api.SilentWorkers;
 import squall.api.Tail;
 import squall.api.Token;
 import squall.api.Visit;
@@ -308,8 +309,7 @@ public record VisitCalls(FrontParts parts, Finder finder, Machines machines) {
             job -> {
               if (job.getState() == JobState.JOB_STATE_RUNNING
                   && job.getEpoch() == request.getQuestion().getEpoch()) {
-                throw UNAVAILABLE.because(
-                    "The worker %s does not answer.".formatted(request.getWorker()));
+                throw UNAVAILABLE.because(SilentWorkers.refusal(request.getWorker()));
               }
               throw CONFLICT.because(
                   "That attempt of %s has ended, and its worker %s does not answer."
