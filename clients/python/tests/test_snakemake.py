@@ -14,6 +14,7 @@ from collections.abc import Callable
 from pathlib import Path
 from unittest import mock
 
+from known_issues import known_issue
 from scripted import Json, scripted
 from squall import Client, NotFoundError, snakemake
 
@@ -116,6 +117,19 @@ class SnakemakeTest(unittest.TestCase):
         new = self.running("touch out; sleep 100")
         send(old, signal.SIGCONT)
         self.assertEqual([1, 1], [old.wait(60), new.wait(60)])
+
+    @known_issue("keeps the retry's output")
+    def test_a_copy_that_wakes_after_the_retry_has_passed_leaves_its_output_alone(self) -> None:
+        old = self.running(
+            "echo $$ > pid; touch out; until [ -e go ]; do :; done; echo old >> out; touch wrote"
+        )
+        send(old, signal.SIGSTOP)
+        self.attempt("echo new >> out")().wait(60)
+        Path("go").touch()
+        # When a machine wakes, the step may run before its guard does.
+        os.kill(int(Path("pid").read_text()), signal.SIGCONT)
+        self.await_file("wrote")
+        self.assertEqual("new\n", Path("out").read_text(), "it keeps the retry's output")
 
     def test_a_step_that_gets_term_may_clean_up(self) -> None:
         step = self.running(f"(trap 'sleep 0.5; rm out; exit' TERM; touch out; {IDLES}); true")

@@ -33,6 +33,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import squall.api.JobSpec;
@@ -320,6 +321,43 @@ class SignInTest {
     provider.down = false;
 
     assertThat(sweep.get()).isNotEmpty();
+  }
+
+  @Test
+  @Tag("known-issue")
+  void aLogoutEndsATokenThatACopyOfTheLoginHasRenewed() throws Exception {
+    login("dev", provider.person("dev", "devs")).ok();
+    String ticket;
+    try (Stream<Path> files = Files.list(home.resolve("dev/.squall/logins"))) {
+      Path file = files.filter(it -> it.toString().endsWith(".json")).findFirst().orElseThrow();
+      ticket = JSONObjectUtils.getString(JSONObjectUtils.parse(Files.readString(file)), "ticket");
+    }
+    String reply = cluster.post(0, "", "/v1/login", "{\"ticket\": \"" + ticket + "\"}").body();
+    String copy = JSONObjectUtils.getString(JSONObjectUtils.parse(reply), "token");
+    assertThat(copy).isNotEmpty();
+
+    as("dev", "logout").ok();
+
+    boolean works = works(0, copy);
+    assertThatThrownBy(() -> assertThat(works).as("the copy works").isFalse())
+        .hasMessageContaining("the copy works");
+  }
+
+  @Test
+  @Tag("known-issue")
+  void aBrowserAsksForNoScopeThatOnlyOtherClientsHave() throws Exception {
+    try (StandInProvider realm = new StandInProvider()) {
+      realm.published.put("scopes_supported", List.of("openid", "groups"));
+      realm.published.put("authorization_endpoint", realm.issuer() + "/page");
+      set(realm.issuer()).ok();
+      String back = "{\"redirectUri\": \"" + cluster.server(0).url() + "/\"}";
+
+      String reply = cluster.post(0, "", "/v1/login/begin", back).body();
+
+      assertThat(reply).contains("openid");
+      assertThatThrownBy(() -> assertThat(reply).as("its scopes").doesNotContain("groups"))
+          .hasMessageContaining("its scopes");
+    }
   }
 
   @Test
