@@ -7,6 +7,7 @@ from faults.case import FaultTest
 from faults.cluster import Cluster
 from faults.test_gone_back import snapshot
 from faults.test_lost_reruns import lease
+from faults.verdicts import KnownIssue
 
 # The steady clock has gone back with the machine, and the time of day has not.
 CLOCK_SET = ("unshare", "--time", "--monotonic", "-5", "--kill-child")
@@ -17,14 +18,16 @@ class MemorySnapshotTest(FaultTest):
         lost, later = self.in_both_histories(lambda it: it.submit({"command": ["true"]}))
         self.assertNotEqual(later, lost, "two jobs have one ID")
 
-    def test_an_epoch_is_given_again(self) -> None:
+    @KnownIssue("ids-repeat-after-a-snapshot", "two leases have one epoch")
+    def test_no_epoch_is_given_twice(self) -> None:
         lost, later = self.in_both_histories(lambda it: lease(it, 1)[0]["epoch"])
-        self.assertEqual(later, lost)
+        self.assertNotEqual(later, lost, "two leases have one epoch")
 
-    def test_so_it_is_once_the_clock_is_set(self) -> None:
+    @KnownIssue("ids-repeat-after-a-snapshot", "two leases have one epoch")
+    def test_nor_is_one_once_the_clock_is_set(self) -> None:
         lost, later = self.in_both_histories(lambda it: lease(it, 1)[0]["epoch"], *CLOCK_SET)
         self.assertEqual(lost, 1, "a plain restart has skipped epochs")
-        self.assertEqual(later, lost)
+        self.assertNotEqual(later, lost, "two leases have one epoch")
 
     def in_both_histories(
         self, call: Callable[[Cluster], object], *resumed: str
