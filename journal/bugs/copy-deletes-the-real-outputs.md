@@ -62,9 +62,19 @@ LVM, NVMe, SCSI and ZFS were tried only as a folder laid out like sysfs.
 - A snapshot of 0.4.0's disks is upgraded in their place. That release noted no volume.
 - A copy of 0.4.0's folder kept no times or all of them, its birth too, and that release ran it first. Or it lies at its own path after a reboot.
 
-Such a server can read nothing that the real one would not, on its machine or in the store. So it must do what that would, and the manual says that a delete frees a job's files, even after a reboot.
-Only those go, and checkpoints that are superseded there. A backup's pin keeps both.
-`AdoptionTest.aDeleteAtAnExactCloneTakesNoFileOfTheStoppedCluster` is expected to fail. `CollectorTest.aRebootHoldsNeitherLaterGarbageNorADeletedJobsFiles` takes the same steps, and needs the files gone.
+Such a server can read nothing that the real one would not, on its machine or in the store. So it must do what that would.
 
-**Not chosen.** Deletes could wait out the week after a reboot. That misses a clone with no reboot, or one that runs for longer. Nobody could then empty a full store after a power cut, and a machine that boots each day would never free an earlier day's files.
+## A week's grace (K16)
+
+A clone has booted, so its partitions begin a branch. What a branch deletes of earlier branches' work now keeps its outputs and inputs until that branch is a week old. So a shorter rehearsal loses nothing.
+
+This was first set aside for two reasons, and both are met. The week counts from the branch that made the delete, and is kept in the delete's own record, so a machine that boots each day still frees its files.
+And `squall store adopt` ends the wait, for a store that is full after a power cut.
+
+**Cost.** For a week after most servers have rebooted, deleting an earlier job frees its files only at the end of that week, or after `store adopt`.
+
+**Tests.** `AdoptionTest.aDeleteAtAnExactCloneTakesNoFileOfTheRealCluster` and the three after it.
+
+**Still open.** A clone that runs for over a week deletes the files then, and `AdoptionTest.norDoesItIfTheCloneRunsForAWeek` is expected to fail. One that starts with no reboot, as from a snapshot of memory, deletes them at once. A backup's pin keeps them in both cases.
+
 To doubt every disk of 0.4.0 would make each upgrade skip epochs and keep its garbage, against two promises.

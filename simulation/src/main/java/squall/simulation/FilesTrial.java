@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import squall.api.ActReply;
 import squall.api.ActRequest;
+import squall.api.AdoptStoreRequest;
 import squall.api.Done;
 import squall.api.ExplainReply;
 import squall.api.GetStoreRequest;
@@ -287,6 +288,9 @@ final class FilesTrial {
       UnpinRequest request = UnpinRequest.newBuilder().setId(pin.getId()).build();
       var _ = this.<Done>ask((front, caller) -> front.objects().unpin(request, caller));
     }
+    // Otherwise what is deleted after a reboot stays for a week.
+    AdoptStoreRequest adopt = AdoptStoreRequest.getDefaultInstance();
+    var _ = this.<StoreStatus>ask((front, caller) -> front.objects().adoptStore(adopt, caller));
     awaitCollected(
         () ->
             Stream.concat(

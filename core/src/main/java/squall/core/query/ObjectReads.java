@@ -241,12 +241,14 @@ public final class ObjectReads {
         upload ->
             upload.getEntry() > query.getLapsedThrough()
                 || chores.addLapsed(upload).getLapsedCount() < CHORES_IN_PAGE);
+    int[] examined = {0};
     records.scanDeleted(
         query.getFromDeleted(),
         deleted -> {
-          if (chores.getDeletedCount() == CHORES_IN_PAGE) {
+          if (examined[0]++ == CHORES_IN_PAGE) {
             reply.setNextDeleted(deleted.getBatch());
-          } else if (deleted.getEntry() <= query.getDeletedThrough()) {
+          } else if (deleted.getEntry() <= query.getDeletedThrough()
+              && !records.isHeld(deleted, query.getBeganThroughMs())) {
             chores.addDeleted(deleted);
           }
           return reply.getNextDeleted() == 0;

@@ -38,7 +38,7 @@ public final class SimBucket implements Bucket {
 
   public SimBucket(World world) {
     this.world = world;
-    clockMs = () -> World.EPOCH_MS + world.nowMs();
+    clockMs = world::wallMs;
   }
 
   public void setDown(boolean down) {

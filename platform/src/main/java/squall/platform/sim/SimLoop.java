@@ -63,7 +63,7 @@ final class SimLoop implements Loop {
 
   @Override
   public long wallMs() {
-    return World.EPOCH_MS + world.nowMs() + (run == null ? 0 : run.host().wallSkewMs());
+    return world.wallMs() + (run == null ? 0 : run.host().wallSkewMs());
   }
 
   @Override

@@ -3,6 +3,7 @@ package squall.platform.sim;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,7 +22,7 @@ import squall.platform.Loop;
  */
 public final class World {
   /** The Unix time at which every world begins. */
-  static final long EPOCH_MS = 1_800_000_000_000L;
+  private static final long EPOCH_MS = 1_800_000_000_000L;
 
   private static final long SOON_MICROS = 5_000;
 
@@ -35,6 +36,7 @@ public final class World {
   private final Map<String, Host> hosts = new LinkedHashMap<>();
   private final List<Runnable> stepHooks = new ArrayList<>();
   private final SimNetwork network;
+  private long skippedMs;
   private Consumer<Halt> haltHandler = World::failOn;
   private @Nullable SimLoop running;
   private long nowMicros;
@@ -107,6 +109,16 @@ public final class World {
   /** Adds a check to run after every task of every loop. */
   public void afterEachStep(Runnable hook) {
     stepHooks.add(hook);
+  }
+
+  /** Unix time, on a clock that is right. */
+  long wallMs() {
+    return EPOCH_MS + skippedMs + nowMs();
+  }
+
+  /** Moves the date on for all, with nothing happening in between. */
+  public void skipAhead(Duration by) {
+    skippedMs += by.toMillis();
   }
 
   /** Says what to do when a process halts itself or a task throws. By default the run fails. */

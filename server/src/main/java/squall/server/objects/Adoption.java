@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import squall.core.proto.ObjectsOrder;
 import squall.platform.Bucket;
 import squall.server.FrontParts;
 import squall.server.call.Ages;
@@ -19,6 +21,7 @@ import squall.server.store.BucketLink;
 import squall.server.store.GuestPins;
 import squall.server.store.Listings;
 import squall.server.store.ObjectStore;
+import squall.server.store.PartitionRecords;
 import squall.server.store.PositionWriter;
 
 /**
@@ -42,7 +45,18 @@ record Adoption(FrontParts parts, ObjectStore store) {
         .thenCompose(
             _ ->
                 Calls.<Boolean>ask(
-                    done -> parts.cluster().confirmNoCopy(parts.loop(), () -> done.accept(true))));
+                    done -> parts.cluster().confirmNoCopy(parts.loop(), () -> done.accept(true))))
+        .thenCompose(_ -> tellPartitions());
+  }
+
+  private CompletableFuture<Boolean> tellPartitions() {
+    PartitionRecords records = new PartitionRecords(parts.partitions());
+    ObjectsOrder.Builder adopt = ObjectsOrder.newBuilder().setAdopt(true);
+    return Calls.all(
+            IntStream.range(0, records.count())
+                .mapToObj(it -> records.order(it, adopt, ""))
+                .toList())
+        .thenApply(_ -> true);
   }
 
   /** A backup may name objects in any of these places, so each gets every pin. */

@@ -69,6 +69,7 @@ final class PartitionChores {
             .setLapsedThrough(entryAgo(LAPSE_MS))
             .setDeletedThrough(entryAgo(DELETED_MS))
             .setLitterThrough(entryAgo(LATE_MS))
+            .setBeganThroughMs(BranchMarkers.expiredMs(parts))
             .setAfterLitter(swept)
             .setFromDeleted(fromDeleted);
     return records

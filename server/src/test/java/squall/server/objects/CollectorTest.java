@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import squall.api.AdoptStoreRequest;
 import squall.api.FileSet;
 import squall.api.Input;
 import squall.api.Lease;
@@ -148,6 +149,7 @@ class CollectorTest {
     depot.backUp();
     copyDisks().run();
     depot.pass(60_000);
+    depot.call(ObjectsService::adoptStore, AdoptStoreRequest.getDefaultInstance());
     desk.act(VERB_DELETE, id(id));
     depot.pass(TEN_MINUTES_MS);
 
@@ -329,7 +331,7 @@ class CollectorTest {
   }
 
   @Test
-  void aRebootHoldsNeitherLaterGarbageNorADeletedJobsFiles() {
+  void aRebootHoldsNoLaterGarbageAndAnEarlierJobsFilesOnlyForAWeek() {
     String id = desk.submit(job("build").addInputs(depot.input("vectors")).addOutputs("out"));
     depot.files(by(depot.lease()), "cut short by the reboot");
     copyDisks().run();
@@ -342,6 +344,7 @@ class CollectorTest {
     assertThat(depot.objects()).hasSize(3).doesNotContain(stale);
 
     desk.act(VERB_DELETE, id(id));
+    depot.cluster.world().skipAhead(Duration.ofDays(7));
     depot.pass(TEN_MINUTES_MS);
     assertThat(depot.objects()).isEmpty();
   }

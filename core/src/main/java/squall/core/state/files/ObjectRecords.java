@@ -49,6 +49,7 @@ public final class ObjectRecords {
   /** The value of litter that a delete has left. */
   private static final byte[] BY_DELETE = {1};
 
+  private static final byte[] ADOPTED = table('a');
   private static final byte[] CENSUS = table('c');
   private static final byte[] DELETED = table('d');
   private static final byte[] LAST_PINS = table('h');
@@ -93,20 +94,43 @@ public final class ObjectRecords {
     store.put(key(SUCCESSIONS, sweep.id), succession.toByteArray());
   }
 
+  /**
+   * A branch may be a rehearsal on a clone of the disks. So what it deletes of earlier branches'
+   * work keeps its files, until the branch is a week old or is adopted.
+   */
   public void deleted(Batch batch) {
+    boolean held =
+        now.format >= 12
+            && batch.header().getBranch() != now.branch.getNumber()
+            && adoptedAt() < now.branch.getIndex();
+    DeletedSource.Builder deleted =
+        DeletedSource.newBuilder().setBatch(batch.id).setEntry(now.index);
     for (String source : sources(batch.spec())) {
-      store.delete(use(source, batch.id));
-      if (source.startsWith(ObjectName.INPUTS)) {
-        addLitter(source, BY_DELETE);
+      if (held && source.startsWith(ObjectName.INPUTS)) {
+        deleted.addUploads(source);
+      } else {
+        endUse(source, batch.id);
       }
     }
-    if (StoreNeeds.forResult(batch.spec())) {
-      DeletedSource.Builder deleted =
-          DeletedSource.newBuilder().setBatch(batch.id).setEntry(now.index);
+    if (StoreNeeds.forResult(batch.spec()) || deleted.getUploadsCount() > 0) {
+      deleted.setBranchBeganMs(held ? now.branch.getBeganMs() : 0);
       deleted.addAllOriginals(originals(batch.id));
       deleted.setMayBeEmpty(now.format >= 10 && keepsOnlyDumps(batch.spec()));
       store.put(key(DELETED, batch.id), deleted.build().toByteArray());
     }
+  }
+
+  private void endUse(String source, long batch) {
+    store.delete(use(source, batch));
+    if (source.startsWith(ObjectName.INPUTS)) {
+      addLitter(source, BY_DELETE);
+    }
+  }
+
+  /** The entry of the last adoption, or 0. */
+  private long adoptedAt() {
+    byte[] stored = store.get(ADOPTED);
+    return stored == null ? 0 : Longs.fromByteArray(stored);
   }
 
   /** Some attempt of the job has given it no result. */
@@ -155,6 +179,7 @@ public final class ObjectRecords {
         keepUpload(open.getId(), by);
       }
       case DONE -> finish(order.getDone());
+      case ADOPT -> store.put(ADOPTED, Longs.toByteArray(now.index));
       case CENSUS -> store.put(CENSUS, order.getCensus().toByteArray());
       case LAST_PINS -> order.getLastPins().getByNameMap().forEach(this::noteLastPin);
       case KIND_NOT_SET -> {}
@@ -195,6 +220,7 @@ public final class ObjectRecords {
     long batch = deleted.getBatch();
     store.delete(key(DELETED, batch));
     store.delete(key(SUCCESSIONS, batch));
+    deleted.getUploadsList().forEach(upload -> endUse(upload, batch));
     for (long original : deleted.getOriginalsList()) {
       store.delete(key(key(ORIGINALS, batch), original));
       store.delete(key(key(RERUNS, original), batch));
@@ -316,6 +342,13 @@ public final class ObjectRecords {
     public boolean keptOnlyDumps(long deletedBatch) {
       DeletedSource deleted = read(key(DELETED, deletedBatch), DeletedSource.parser());
       return deleted != null && deleted.getMayBeEmpty();
+    }
+
+    /** Whether its files are still kept, in case that it was deleted at a clone. */
+    public boolean isHeld(DeletedSource deleted, long beganThroughMs) {
+      return deleted.getBranchBeganMs() != 0
+          && deleted.getBranchBeganMs() > beganThroughMs
+          && deleted.getEntry() > adoptedAt();
     }
 
     public boolean isDeleted(long batch) {
