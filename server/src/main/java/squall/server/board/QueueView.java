@@ -334,7 +334,7 @@ public final class QueueView {
 
   /** Its part that counts one of its lanes. */
   public QueuePart part(LaneView lane) {
-    return isPool ? Objects.requireNonNull(lane.poolPart) : lane.part;
+    return Objects.requireNonNull(isPool ? lane.poolPart : isTeam ? lane.teamPart : lane.part);
   }
 
   public QueuePolicy policy() {

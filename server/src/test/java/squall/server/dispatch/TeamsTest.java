@@ -379,6 +379,35 @@ class TeamsTest {
   }
 
   @Test
+  void aSweepThatFitsNoMachineStarvesNoOtherJobOfItsTeam() {
+    fleet.add(1, 4);
+    set(team("a").setMaxSlots(4));
+    fleet.sweep(job("a-0", 100).putRequire("rig", "7"), 5_000);
+    cluster.advance(5_000);
+    List<String> ids = new ArrayList<>();
+    for (int i = 0; i < 12; i++) {
+      ids.addAll(fleet.submit(job("a-0", 100), 1));
+    }
+
+    cluster.advance(20_000);
+
+    assertThat(ids).map(id -> fleet.job(id).getState()).containsOnly(JobState.JOB_STATE_SUCCEEDED);
+  }
+
+  @Test
+  void aLargeLimitIsFilledAtOnce() {
+    fleet.add(30, 100);
+    set(team("a").setMaxSlots(2_000));
+
+    fleet.sweep(job("a-0", FOR_EVER_MS), 1);
+    cluster.advance(100);
+    fleet.submit(job("a-0", FOR_EVER_MS), 3_000);
+    cluster.advance(1_000);
+
+    assertThat(slots("a-")).isEqualTo(2_000);
+  }
+
+  @Test
   void aJobGetsItsPoolsItsQueuesAndItsTeamsPermitsTogether() {
     fleet.add(3, 8);
     set(team("a").setMaxSlots(5));
