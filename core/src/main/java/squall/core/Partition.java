@@ -11,6 +11,7 @@ import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import squall.api.EndOrder;
+import squall.api.JobChanges;
 import squall.core.command.Grants;
 import squall.core.command.Leases;
 import squall.core.command.Orders;
@@ -197,10 +198,14 @@ public final class Partition {
   private void addNews(Started job, int position, Replies.Builder replies) {
     // A lease that lasts is renewed within a lease and its grace, so its holder has heard by then.
     long sinceMs = state.now.clockMs() - 2L * state.now.leaseMs();
-    if (job.batch.changedTimeoutSince(job.index, sinceMs)) {
+    if (job.batch.changedSince(job.index, sinceMs, JobChanges::hasTimeoutMs)) {
       replies.putTimeouts(position, job.batch.changes(job.index).getTimeoutMs());
     }
-    if (!job.hasOnlyNewTimeout()) {
+    if (job.batch.changedSince(job.index, sinceMs, JobChanges::hasRetries)
+        && job.failures() < job.retries()) {
+      replies.putPriorities(position, job.priority()).putRetryLeft(position, true);
+    }
+    if (!job.hasOnlyNewLimits()) {
       replies.putPriorities(position, job.priority());
       EndOrder order = state.endOrders.of(job);
       if (order != null) {

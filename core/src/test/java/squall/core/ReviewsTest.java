@@ -562,6 +562,22 @@ class ReviewsTest {
     assertThat(partition.job(partition.id(retry)).getState()).isEqualTo(JOB_STATE_FAILED);
   }
 
+  @Test
+  void aRetryThatAnUpdateHasLeftOutlastsASecondRun() {
+    JobId job = partition.submitOne(spec().setRetries(2));
+    partition.worker = "a";
+    Lease first = partition.lease();
+    Act.Builder update = Act.newBuilder().setVerb(Verb.VERB_UPDATE);
+    update.getChangesBuilder().setRetries(0);
+    partition.act(job.batch(), update);
+    end(first, 1);
+
+    assertThat(run("b", 0).getSpec().getRetries()).isEqualTo(1);
+    inquire(first, Step.STEP_STAND);
+
+    assertThat(record().getState()).isEqualTo(JOB_STATE_SUCCEEDED);
+  }
+
   private Lease saveAndFail(String worker) {
     partition.worker = worker;
     Lease lease = partition.lease();

@@ -34,6 +34,7 @@ import squall.api.Verb;
 import squall.platform.sim.Host.Crash;
 import squall.simulation.client.Script;
 import squall.simulation.client.SimWorker;
+import squall.simulation.client.Submission.Receipt;
 import squall.simulation.cluster.Reply;
 
 /** A job that falls silent, or that a user fails, gets one result, whatever else happens to it. */
@@ -161,6 +162,46 @@ final class HungJobsTest {
     Job job = lab.job(lease.getJobId());
     assertThat(job.getState()).isEqualTo(JobState.JOB_STATE_FAILED);
     assertThat(job.getResult().getOutput()).contains("ended with exit code 0 before");
+  }
+
+  @Test
+  void aMachineThatCouldNotRunItRecordsIt() {
+    String id =
+        lab.submitSweep(1, SAVING, it -> it.getJobBuilder().putRequire("rig", "7"))
+            .ids()
+            .getFirst();
+    LeaseRequest onRig =
+        LeaseRequest.newBuilder()
+            .setWorker("rig")
+            .setSlots(1)
+            .setWaitMs(5_000)
+            .putLabels("rig", "7")
+            .build();
+    var _ = lab.sim.<LeaseReply>ask((front, caller) -> front.leases().acquire(onRig, caller));
+    lab.worker(1);
+    fail(id);
+
+    lab.sim.runFor(2L * Lab.LEASE_MS);
+
+    assertThat(outcomes(id)).containsExactly(OUTCOME_LOST, OUTCOME_ABORTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 200})
+  void itsSweepsFailureLimitCancelsOnlyTheOthers(int jobs) {
+    lab.worker(jobs - 1);
+    Receipt sweep = lab.submitSweep(jobs, SAVING, it -> it.getOptionsBuilder().setMaxFailures(1));
+    lab.sim.runFor(3_000);
+    lab.stage.audit().aborts().mayBeFailed(sweep.ids());
+    lab.stage.history().mayBeCancelled(sweep.ids());
+
+    long failed = fail(sweep.sweep()).value().getChanged();
+    lab.finish();
+
+    assertThat(failed).isGreaterThan(1);
+    assertThat(sweep.ids())
+        .filteredOn(id -> lab.job(id).getResult().getOutcome() == OUTCOME_ABORTED)
+        .hasSize((int) failed);
   }
 
   @Test

@@ -48,6 +48,24 @@ final class UpdatesTest {
   }
 
   @Test
+  void aRetryThatARunningJobIsGivenResumesFromItsLastSave() {
+    lab.worker(1);
+    lab.submit(Script.lasting(600_000));
+    lab.sim.runFor(2_000);
+    lab.worker(1).breakFor(_ -> true, 25_000);
+    String id = lab.submit(new Script(60_000, 5_000, 0));
+    lab.sim.runFor(2_000);
+
+    ActRequest.Builder request = ActRequest.newBuilder().setVerb(Verb.VERB_UPDATE);
+    request.setSelector(Selector.newBuilder().setId(id)).getChangesBuilder().setRetries(1);
+    var _ =
+        lab.sim.<ActReply>ask((front, caller) -> front.jobs().act(request.build(), caller)).value();
+    lab.sim.await("its next attempt", () -> lab.truth.job(id).getEpoch() == 2);
+
+    assertThat(lab.job(id).getAttempts(0).getFailedInDoubt()).isFalse();
+  }
+
+  @Test
   void aShorterOneDoesNot() {
     lab.worker(1);
     Receipt sweep =

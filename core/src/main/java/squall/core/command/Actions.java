@@ -272,7 +272,9 @@ final class Actions {
     long changed =
         switch (act.getVerb()) {
           case VERB_CANCEL ->
-              transitions.cancel(batch, selection.pick(batch, among), act.getReason());
+              act.getAtFailureLimit()
+                  ? transitions.cancelAtFailureLimit(batch, act.getReason())
+                  : transitions.cancel(batch, selection.pick(batch, among), act.getReason());
           case VERB_HOLD, VERB_RELEASE ->
               transitions.reclassify(
                   batch,

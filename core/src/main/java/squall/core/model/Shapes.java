@@ -85,4 +85,9 @@ public final class Shapes {
     }
     return hasher.hash().toString().substring(0, 32);
   }
+
+  /** Whether its leases only record a failure, and come with a command that only fails. */
+  public static boolean runsNothing(Shape shape) {
+    return shape.getPlacement().getRecords() && shape.getPlacement().getAnyWorker();
+  }
 }

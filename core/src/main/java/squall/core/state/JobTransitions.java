@@ -614,6 +614,15 @@ public final class JobTransitions {
     return count;
   }
 
+  /** Cancels a sweep's jobs, but for those that a user has failed, whose verdict is fixed. */
+  public int cancelAtFailureLimit(Batch sweep, String reason) {
+    RoaringBitmap jobs = sweep.all().clone();
+    if (now.format >= 12) {
+      sweep.started().stream().filter(endOrders::isToFail).forEach(job -> jobs.remove(job.index));
+    }
+    return cancel(sweep, jobs, reason);
+  }
+
   /** Gives new settings to jobs that have not ended. Running attempts keep their room. */
   public void update(
       Batch batch, RoaringBitmap jobs, RoaringBitmap ended, JobChanges changes, boolean whole) {
@@ -625,8 +634,9 @@ public final class JobTransitions {
       if (changes.hasMemoryMib()) {
         job.forgetGrowth();
       }
-      if (changes.hasTimeoutMs() && job.isRunning()) {
-        job.noteNewTimeout();
+      if ((changes.hasTimeoutMs() || (changes.hasRetries() && now.format >= 12))
+          && job.isRunning()) {
+        job.noteNewLimits();
       }
     }
     List<Started> relabelled =

@@ -57,6 +57,7 @@ final class MixedHistoriesTest {
           "Order.deliver",
           "Order.delivered",
           "Order.parcel",
+          "Act.at_failure_limit",
           "Act.unblock",
           "Act.unwatch",
           "Act.sources");

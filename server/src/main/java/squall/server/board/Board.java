@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import squall.core.model.PoolKeys;
+import squall.core.model.Shapes;
 import squall.core.model.TeamKeys;
 import squall.core.proto.Hints;
 import squall.core.proto.LaneHint;
@@ -519,7 +520,7 @@ public final class Board implements HintListener {
   /** After a loss of data, an ID may come back with another key. */
   private void dropAllBut(PartitionHints view, Hints full) {
     Map<Long, LaneKey> keys = new HashMap<>();
-    full.getLanesList().forEach(hint -> keys.put(hint.getId(), hint.getKey()));
+    full.getLanesList().forEach(hint -> keys.put(hint.getId(), lineKey(hint.getKey())));
     for (LaneView lane : List.copyOf(view.lanes.values())) {
       if (!Objects.equals(lane.line.key, keys.get(lane.id()))) {
         remove(lane);
@@ -587,7 +588,7 @@ public final class Board implements HintListener {
   }
 
   private LaneView add(PartitionHints view, LaneHint hint) {
-    Line line = lines.computeIfAbsent(hint.getKey(), this::newLine);
+    Line line = lines.computeIfAbsent(lineKey(hint.getKey()), this::newLine);
     LaneView lane = new LaneView(view, line, hint.getId());
     lane.forEachPart(part -> part.lanes++);
     line.lanes.add(lane);
@@ -596,6 +597,19 @@ public final class Board implements HintListener {
       changed(lane.poolPart.owner, view);
     }
     return lane;
+  }
+
+  /**
+   * A lease that only records a failure, and has no command to run, needs nothing of its machine.
+   * It keeps what its partition counts permits by.
+   */
+  private static LaneKey lineKey(LaneKey lane) {
+    Shape shape = lane.getShape();
+    if (!Shapes.runsNothing(shape)) {
+      return lane;
+    }
+    Shape.Builder counted = Shape.newBuilder().setSlots(shape.getSlots()).setPool(shape.getPool());
+    return lane.toBuilder().setShape(counted.setPlacement(shape.getPlacement())).build();
   }
 
   /** A queue, a pool or a team, made if need be. */

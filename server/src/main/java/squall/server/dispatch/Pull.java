@@ -437,7 +437,9 @@ public final class Pull {
       return Lack.SETUP;
     }
     // It comes last, since a group's shape may leave out the labels of its jobs.
-    return machine.getDedicated() && shape.getRequireCount() + shape.getUseCount() == 0
+    return machine.getDedicated()
+            && !Shapes.runsNothing(shape)
+            && shape.getRequireCount() + shape.getUseCount() == 0
         ? Lack.DEDICATED
         : null;
   }

@@ -88,7 +88,13 @@ final class RenewalRun extends CommandGroup {
     for (int i = 0; i < count() && replies.getPrioritiesCount() > 0; i++) {
       if (replies.containsPriorities(from + i)) {
         int priority = replies.getPrioritiesOrThrow(from + i);
-        listeners.get(i).reprioritized(describe(i).setPriority(priority).build());
+        listeners
+            .get(i)
+            .reprioritized(
+                describe(i)
+                    .setPriority(priority)
+                    .setRetryLeft(replies.containsRetryLeft(from + i))
+                    .build());
       }
       if (replies.containsEndOrders(from + i)) {
         EndOrder order = replies.getEndOrdersOrThrow(from + i);

@@ -39,7 +39,9 @@ public final class HeldLease {
   final boolean hasReports;
   public final List<Integer> skipOn;
   public final List<Integer> retryOn;
-  public final boolean hasRetryLeft;
+
+  /** An update may give it one while it runs. */
+  public boolean hasRetryLeft;
 
   /** See {@link Strikes}. */
   public final int strikes;

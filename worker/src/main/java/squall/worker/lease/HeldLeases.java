@@ -265,6 +265,7 @@ public final class HeldLeases {
       HeldLease held = byJob.get(changed.getJobId());
       if (held != null && held.ref.getEpoch() == changed.getEpoch()) {
         held.priority = changed.getPriority();
+        held.hasRetryLeft |= changed.getRetryLeft();
       }
     }
     for (LeaseRef extended : answer.getExtendedList()) {

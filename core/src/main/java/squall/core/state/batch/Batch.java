@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -418,10 +419,15 @@ public final class Batch {
     return updates != null || traits.grows;
   }
 
-  /** What updates, and the growth of its memory since then, have changed in one job's settings. */
+  /**
+   * What updates have changed in one job's settings, with its growth and any retry that it keeps.
+   */
   public JobChanges changes(int index) {
     JobChanges updated = updates == null ? Changes.NONE : updates.of(index);
-    Started job = traits.grows ? started(index) : null;
+    Started job = traits.grows || updated.hasRetries() ? started(index) : null;
+    if (job != null && updated.hasRetries() && job.keptRetries() > updated.getRetries()) {
+      updated = updated.toBuilder().setRetries(job.keptRetries()).build();
+    }
     return job == null || job.grownMib() == 0
         ? updated
         : updated.toBuilder().setMemoryMib(job.grownMib()).build();
@@ -444,8 +450,8 @@ public final class Batch {
     return updates == null ? 0 : updates.bytes();
   }
 
-  public boolean changedTimeoutSince(int index, long clockMs) {
-    return updates != null && updates.changedTimeoutSince(index, clockMs);
+  public boolean changedSince(int index, long clockMs, Predicate<JobChanges> what) {
+    return updates != null && updates.changedSince(index, clockMs, what);
   }
 
   public List<Updates.Inherited> updatesForRerunOf(RoaringBitmap jobs) {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.JobChanges;
@@ -168,9 +169,8 @@ public final class Updates {
         .toList();
   }
 
-  boolean changedTimeoutSince(int index, long clockMs) {
+  boolean changedSince(int index, long clockMs, Predicate<JobChanges> what) {
     return updates.stream()
-        .anyMatch(
-            one -> one.atMs >= clockMs && one.changes.hasTimeoutMs() && one.jobs.contains(index));
+        .anyMatch(one -> one.atMs >= clockMs && what.test(one.changes) && one.jobs.contains(index));
   }
 }

@@ -50,7 +50,7 @@ public record Column(int word, int shift, int bits) {
   static final Column TOUCHED = new Column(13, 2, 1);
   static final Column GROWN = new Column(13, 3, 1);
   static final Column KEEPS_RETRY = new Column(13, 10, 1);
-  static final Column ONLY_TIMEOUT_NEWS = new Column(13, 11, 1);
+  static final Column ONLY_LIMITS_NEWS = new Column(13, 11, 1);
   static final Column UPLOADS_WITH_SECRET = new Column(13, 23, 1);
   static final Column SLOT_PRICE = new Column(13, 24, 40);
 

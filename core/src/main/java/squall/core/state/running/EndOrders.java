@@ -30,6 +30,11 @@ public final class EndOrders {
         : Codecs.parse(EndOrder.parser(), requireNonNull(store.get(key(job))));
   }
 
+  public boolean isToFail(Started job) {
+    EndOrder order = of(job);
+    return order != null && order.hasFail();
+  }
+
   /** Whether such an order would apply to the job now. One whose command has ended takes none. */
   public boolean applies(EndOrder.KindCase kind, Started job) {
     return job.isRunning()

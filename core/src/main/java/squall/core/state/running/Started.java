@@ -75,8 +75,11 @@ public final class Started {
     set(Column.PROGRESSED, false);
     set(Column.SLICED, false);
     set(Column.HAS_NEWS, get(Column.END_ORDER));
-    set(Column.ONLY_TIMEOUT_NEWS, false);
-    set(Column.KEEPS_RETRY, false);
+    set(Column.ONLY_LIMITS_NEWS, false);
+    if (now.format < 12 || review() == null) {
+      // A second run comes before the failure has used the retry.
+      set(Column.KEEPS_RETRY, false);
+    }
     set(Column.RAN_MS, 0);
     set(Column.AVOIDS_WORKER, false);
     set(Column.AVOIDS_FIRMLY, false);
@@ -188,19 +191,19 @@ public final class Started {
 
   public void noteNews() {
     set(Column.HAS_NEWS, true);
-    set(Column.ONLY_TIMEOUT_NEWS, false);
+    set(Column.ONLY_LIMITS_NEWS, false);
   }
 
-  public void noteNewTimeout() {
+  public void noteNewLimits() {
     if (!hasNews()) {
       set(Column.HAS_NEWS, true);
-      set(Column.ONLY_TIMEOUT_NEWS, true);
+      set(Column.ONLY_LIMITS_NEWS, true);
     }
   }
 
   /** Such news is told only for a while, since a million jobs may have it. */
-  public boolean hasOnlyNewTimeout() {
-    return get(Column.ONLY_TIMEOUT_NEWS) != 0;
+  public boolean hasOnlyNewLimits() {
+    return get(Column.ONLY_LIMITS_NEWS) != 0;
   }
 
   /** A user has run a command beside one of its attempts. */
@@ -463,10 +466,12 @@ public final class Started {
   /** How many it has in all. A lower number does not take away one that an attempt counts on. */
   public int retries() {
     JobChanges changes = batch.changes(index);
-    if (!changes.hasRetries()) {
-      return batch.spec().getRetries();
-    }
-    return Math.max(changes.getRetries(), get(Column.KEEPS_RETRY) != 0 ? failures() + 1 : 0);
+    return changes.hasRetries() ? changes.getRetries() : batch.spec().getRetries();
+  }
+
+  /** The retries that it has whatever an update says. */
+  public int keptRetries() {
+    return get(Column.KEEPS_RETRY) != 0 ? failures() + 1 : 0;
   }
 
   public void keepRetry(boolean keeps) {

@@ -57,7 +57,7 @@ public final class FailureLimits {
       }
     }
     if (failures >= limit) {
-      transitions.cancel(batch, batch.all(), reason(limit));
+      transitions.cancelAtFailureLimit(batch, reason(limit));
     }
   }
 
@@ -111,7 +111,8 @@ public final class FailureLimits {
 
   private Notice.Builder cancelNotice(Batch sweep) {
     Act.Builder cancel = Act.newBuilder().setVerb(Verb.VERB_CANCEL).setReason(reason(limit(sweep)));
-    Notice.Builder notice = Notice.newBuilder().setSweep(sweep.id).setAct(cancel);
+    Notice.Builder notice =
+        Notice.newBuilder().setSweep(sweep.id).setAct(cancel.setAtFailureLimit(now.format >= 12));
     return now.format < 5
         ? notice
         : notice.addAllCountedFailures(counts(sweep.id).getByPartitionList());

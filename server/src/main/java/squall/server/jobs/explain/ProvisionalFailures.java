@@ -38,8 +38,8 @@ final class ProvisionalFailures {
   static String whileQueued(Job job, Place place) {
     Placement placement = place.getLane().getShape().getPlacement();
     if (placement.getAnyWorker()) {
-      return "It may have started, and has --at-most-once, so it will not run again. It waits for a"
-          + " free slot, whose worker records it as failed.";
+      return "It was failed by a user, or has --at-most-once and may have started, so it will not"
+                 + " run again. It waits for a free slot, whose worker records it as failed.";
     }
     if (placement.getRecords()) {
       return "It has its verdict, and waits for a free slot, whose worker records that.";
