@@ -146,7 +146,6 @@ class OnAWorkerTest(WorkerTest):
         self.output(job, "failed")
         self.assertEqual(["aborted"], self.host.lines("told"), "the script is told")
 
-    @KnownIssue("retry-from-an-update-loses-a-save", "the last save")
     def test_a_retry_that_an_update_gave_resumes_from_the_last_save(self) -> None:
         self.worker("--name=full", "--slots=1")
         self.script('touch "$T/busy"; await never')

@@ -1,12 +1,15 @@
 package squall.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.core.TestPartition.spec;
 
 import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -97,6 +100,16 @@ class StrikesTest {
     for (int i = 0; i < 40; i++) {
       assertThat(run(attempt).getLosses()).isZero();
     }
+  }
+
+  /** See journal/bugs/saving-job-kills-machines-for-ever.md. */
+  @Test
+  @Tag("known-issue")
+  void aJobThatSavesAndThenKillsEachMachineEndsAtLast() {
+    boolean ends = IntStream.range(0, 200).anyMatch(i -> Strikes.areTooMany(run("lost+:m" + i)));
+
+    assertThatThrownBy(() -> assertThat(ends).as("whether it ends").isTrue())
+        .hasMessageContaining("whether it ends");
   }
 
   @ParameterizedTest

@@ -1,6 +1,7 @@
 package squall.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.api.Outcome.OUTCOME_ABORTED;
 import static squall.api.Outcome.OUTCOME_LOST;
 import static squall.api.Outcome.OUTCOME_RELEASED;
@@ -10,6 +11,7 @@ import static squall.api.Outcome.OUTCOME_TIMEOUT;
 import io.grpc.Status;
 import java.util.List;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -184,6 +186,22 @@ final class HungJobsTest {
     lab.sim.runFor(2L * Lab.LEASE_MS);
 
     assertThat(outcomes(id)).containsExactly(OUTCOME_LOST, OUTCOME_ABORTED);
+  }
+
+  /** See journal/bugs/failed-job-waits-for-its-own-machine.md. */
+  @Test
+  @Tag("known-issue")
+  void soDoesOneThatIsTooSmallForIt() {
+    SimWorker large = lab.worker(4);
+    String id = start(SAVING, it -> it.setSlots(4));
+    lab.worker(1);
+    large.vanish();
+    fail(id);
+
+    lab.sim.runFor(2L * Lab.LEASE_MS);
+
+    assertThatThrownBy(() -> assertThat(outcomes(id)).as("its attempts").endsWith(OUTCOME_ABORTED))
+        .hasMessageContaining("its attempts");
   }
 
   @ParameterizedTest
