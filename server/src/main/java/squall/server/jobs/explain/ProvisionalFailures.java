@@ -39,7 +39,7 @@ final class ProvisionalFailures {
     Placement placement = place.getLane().getShape().getPlacement();
     if (placement.getAnyWorker()) {
       return "It was failed by a user, or has --at-most-once and may have started, so it will not"
-                 + " run again. It waits for a free slot, whose worker records it as failed.";
+          + " run again. It waits for a free slot, whose worker records it as failed.";
     }
     if (placement.getRecords()) {
       return "It has its verdict, and waits for a free slot, whose worker records that.";
