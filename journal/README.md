@@ -143,7 +143,9 @@ A file describes the code of its own time, and its figures are of the commits th
 - [Other machines judge a machine](other-machines-judge.md). **Partly superseded** by [the comparison with the fleet](compare-with-the-fleet.md)
 - [A machine is compared with the fleet](compare-with-the-fleet.md)
 - [Telling a bad machine from a bad job](bad-machines.md). **Superseded** by [other machines judge](other-machines-judge.md)
-- [One list of owed failures for each job](owed-cases.md)
+- [One list of owed failures for each job](owed-cases.md). **Partly superseded** by the next two
+- [A failure stands by when it appeared](standing-by-appearance.md)
+- [Late word binds as timely word would](late-word.md)
 - [Test cases, and comparing two sweeps](test-cases.md). **Partly superseded** by [owed failures](owed-cases.md)
 - [A rerun stands only for the same test, and doubt in a table stops it](gates.md)
 - [One verdict, however it is asked for](one-verdict.md)
