@@ -11,4 +11,4 @@ resumed after `crc`.
 
 **Cost.** Up to 12 KiB in each save of a suite that has lost a lease.
 
-**Test.** `OwedInAnyOrderTest`, and `LateWordsTest.aFailureKeepsItsStandingAndACrashCountsOnceItsCommandIsKnownToHaveFailed`.
+**Test.** `ReportWatchTest.savedWorkIsHeldToAFailureThatWasHeardOfOnlyLater`, and `OwedInAnyOrderTest`.

@@ -244,11 +244,11 @@ final class OwedInAnyOrderTest {
 
       /** What may happen between two cases. */
       boolean goesOn() throws IOException {
-        maybeHear(12);
+        maybeHear(25);
         if (isTap && chance(40)) {
           read(Standing.STANDING_SHOWN, failed);
         }
-        if (isTap && chance(20)) {
+        if (isTap && chance(unheard.isEmpty() ? 20 : 50)) {
           save();
         }
         switch (random.nextInt(24)) {

@@ -35,6 +35,7 @@ class ReportWatchTest {
   private Debts debts;
   private ReportWatch watch;
   private boolean failed;
+  private boolean wordMayCome;
   private int writes;
 
   @BeforeEach
@@ -460,6 +461,30 @@ class ReportWatchTest {
     assertThat(end("a.tap", "1..1\nok - adc\n").isEmpty()).isEqualTo(isDeclared);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "STANDING_SHOWN, ok - crc, true",
+    "STANDING_SHOWN, ok - crc # SKIP, false",
+    "STANDING_SHOWN, ok - bus, false",
+    "STANDING_UNSPECIFIED, ok - crc # SKIP, false",
+    "STANDING_UNSPECIFIED, ok - bus # SKIP, true"
+  })
+  void savedWorkIsHeldToAFailureThatWasHeardOfOnlyLater(
+      Standing standing, String saved, boolean passes) throws IOException {
+    write("a.tap", "not ok - crc\n");
+    OwedCase.Builder late = watch.read(files(), dir, dir, 0).getFirst().toBuilder();
+    late.setStanding(standing).setEpoch(lease.getEpoch());
+    wordMayCome = true;
+    resume();
+    save("a.tap", saved + "\n");
+    resume();
+    save("a.tap", "ok - adc\n");
+    list.add(List.of(late.setHeardInEpoch(lease.getEpoch()).build()));
+    resume();
+
+    assertThat(end("a.tap", "ok - soak\n")).isEqualTo(passes ? List.of() : List.of("crc"));
+  }
+
   @Test
   void aPassThatNoSaveCarriesClearsNothing() throws IOException {
     save("a.tap", "not ok - crc\n");
@@ -520,6 +545,7 @@ class ReportWatchTest {
   private void resume() throws IOException {
     dir = Files.createTempDirectory(root, "attempt");
     lease.setEpoch(lease.getEpoch() + 1).setOwed(failed ? list.recorded() : list.asSent());
+    lease.getOwedBuilder().setWordMayCome(wordMayCome);
     debts = new Debts(lease.build());
     watch = new ReportWatch(lease.build(), debts, UnaryOperator.identity());
   }
