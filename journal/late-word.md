@@ -31,7 +31,8 @@ Word that comes after a run has ended is named apart in a rerun's `held_to`. Oth
 ## What the model showed
 
 `OwedInAnyOrderTest` now also has timeouts whose TERM makes skips and failures, and stalled workers that speak at any later time. It
-checks that a pass is in doubt just when the job owes something. Its 480 histories found no fault in the rules. They did show that the simulation's
+checks that a pass is in doubt just when the job owes something. Its first 480 histories found no fault in the rules, but had few saves before a word. With more, 3 of 2,400
+failed a sound rerun: a late failure had been merged with an earlier one of the same case, and so was not looked for in the trail. That is mended. The model also showed that the simulation's
 checker had never met a void pass, which is refused and yet ends its lease. The model imitates the worker's timing; `FailureStandingsTest` has the real one.
 
 ## Costs

@@ -182,11 +182,17 @@ public final class Owed {
         owed,
         (first, other) ->
             OwedLists.together(first, other)
+                .setHeardInEpoch(Math.max(first.getHeardInEpoch(), heardAfterEnd(other)))
                 .addAllIds(
                     first.getIdsList().containsAll(other.getIdsList())
                         ? List.of()
                         : other.getIdsList())
                 .build());
+  }
+
+  /** Saved work may have passed it before that word came, which its worker must look for. */
+  private static int heardAfterEnd(OwedCase owed) {
+    return cameAfterEnd(owed) ? CaseTrails.AFTER_END : 0;
   }
 
   private CaseReport report(Batch run, Ended record) {

@@ -92,9 +92,12 @@ public final class Debts {
           owed.getRun().isEmpty()
               ? owed.getHeardInEpoch() != 0
               : owed.getHeardInEpoch() == CaseTrails.AFTER_END;
+      // Any other stands anyway, until it passes.
+      boolean forbidsSkips =
+          owed.getFailed().hasScope() || owed.getStanding() == Standing.STANDING_UNSPECIFIED;
       if (wasUnknown && work.hasPassed(owed)) {
         clearedIds.addAll(owed.getIdsList());
-      } else if (wasUnknown && work.mayHaveSkipped(owed)) {
+      } else if (wasUnknown && forbidsSkips && work.mayHaveSkipped(owed)) {
         Case skip = owed.getFailed().hasScope() ? SAVED_SKIP : owed.getFailed();
         savedSkips.add(forbidden(skip, owed));
       }
