@@ -78,6 +78,8 @@ final class ChildSteps implements AutoCloseable {
 
   private static final int CLONE_FILES = 0x400;
   private static final int CLONE_PARENT = 0x8000;
+  private static final int CLONE_PARENT_SETTID = 0x100000;
+  private static final int CLONE_CHILD_CLEARTID = 0x200000;
   private static final int SIG_SETMASK = 2;
   private static final int SIGSET_BYTES = 128;
 
@@ -102,6 +104,13 @@ final class ChildSteps implements AutoCloseable {
   }
 
   private final Arena arena = Arena.ofConfined();
+
+  /** The kernel writes both, since a job that kills its group at once may kill the original too. */
+  private final MemorySegment copyId = arena.allocate(JAVA_INT);
+
+  /** Until the copy runs its program or ends. */
+  private final MemorySegment copyIsHere = arena.allocateFrom(JAVA_INT, 1);
+
   private final List<SystemCall> calls = new ArrayList<>();
   private final List<Runnable> onClose = new ArrayList<>();
   private long[] steps = new long[128 * WORDS];
@@ -133,7 +142,9 @@ final class ChildSteps implements AutoCloseable {
    * so the copy leads no session or group that the original made.
    */
   void addHandOver() {
-    add(SystemCall.CLONE, LIKE_VFORK | CLONE_PARENT);
+    long flags = LIKE_VFORK | CLONE_PARENT | CLONE_PARENT_SETTID | CLONE_CHILD_CLEARTID;
+    // The two processors take the last address in different places.
+    add(SystemCall.CLONE, flags, 0, copyId.address(), copyIsHere.address(), copyIsHere.address());
   }
 
   /** Keeps something that a step needs until the steps have run. */
@@ -174,6 +185,7 @@ final class ChildSteps implements AutoCloseable {
     add(SystemCall.EXIT, 0);
     MemorySegment table = arena.allocateFrom(JAVA_LONG, steps);
     int pid = startChild(table, flags);
+    int copy = copyIsHere.get(JAVA_INT, 0) == 0 ? copyId.get(JAVA_INT, 0) : 0;
     steps = table.toArray(JAVA_LONG);
     for (int i = 0; i < calls.size(); i++) {
       long result = steps[i * WORDS + RESULT];
@@ -182,7 +194,7 @@ final class ChildSteps implements AutoCloseable {
         throw new Failure(calls.get(i), (int) -result);
       }
       if (calls.get(i) == SystemCall.CLONE) {
-        pid = successor(pid, (int) result);
+        pid = successor(pid, copy);
       }
     }
     return pid;
@@ -198,7 +210,7 @@ final class ChildSteps implements AutoCloseable {
     return (int) steps[calls.lastIndexOf(call) * WORDS + RESULT];
   }
 
-  /** An original that was killed names no copy, which must then end before its steps are freed. */
+  /** A copy that outlived its original in our memory must end before its steps are freed. */
   private static int successor(int original, int copy) throws Failure {
     if (copy > 0) {
       Libc.WAIT4.call(original);

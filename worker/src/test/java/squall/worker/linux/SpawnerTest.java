@@ -1,5 +1,6 @@
 package squall.worker.linux;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static squall.worker.linux.Namespaces.Extra.USER_NAMESPACE;
@@ -12,6 +13,18 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class SpawnerTest {
+  /** On a busy machine, that can reach the process which made the group before it has left. */
+  @Test
+  void aCommandThatKillsItsGroupAtOnceHasStarted() throws Exception {
+    try (Descriptor nothing = Descriptor.open(Path.of("/dev/null"))) {
+      for (int i = 0; i < 500; i++) {
+        Child child =
+            Spawner.spawn(SpawnRequest.chore("kill -KILL 0"), Spawner.UNMARKED, nothing, nothing);
+        assertThat(child.await(60_000).orElseThrow().exitCode()).isEqualTo(137);
+      }
+    }
+  }
+
   @Test
   void aJobWithNoImageIsNotBlamedForAPathThatCannotBeHidden(@TempDir Path dir) throws Exception {
     assumeTrue(
