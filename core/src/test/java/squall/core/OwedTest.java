@@ -222,6 +222,21 @@ class OwedTest {
         .isEqualTo(!hasNewSkip);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBrokenMachineErasesNoCrashOfAnotherWithItsName(boolean isAnother) {
+    Lease lease = run();
+    owe(lease, crash());
+    partition.send(partition.forReview(lease, verdict(lease, 139)).setInstance(1));
+    Lease second = partition.lease();
+    owe(second, crash());
+
+    Verdict.Builder inDoubt = Verdict.newBuilder().setOutcome(Outcome.OUTCOME_MACHINE_IN_DOUBT);
+    partition.send(partition.report(second).setErased(inDoubt).setInstance(isAnother ? 2 : 1));
+
+    assertThat(names(partition.lease())).isEqualTo(isAnother ? List.of("(crash)") : List.of());
+  }
+
   @Test
   void aPassThatSkippedAfterACrashIsNoResult() {
     partition.complete(run(), 139, "");

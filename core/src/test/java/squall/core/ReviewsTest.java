@@ -15,6 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import squall.api.Attempt;
 import squall.api.Finding.Stage;
 import squall.api.Inquiry.Step;
 import squall.api.Job;
@@ -57,6 +58,22 @@ class ReviewsTest {
     assertThat(ended.getState()).isEqualTo(JOB_STATE_SUCCEEDED);
     assertThat(ended.getResult().getOutput()).isEqualTo("on c");
     assertThat(ended.getFlaky()).isFalse();
+  }
+
+  @Test
+  void aMachineThatSharesItsNameErasesOnlyItsOwnAttempts() {
+    JobId job = partition.submitOne(spec());
+    Lease last = Lease.getDefaultInstance();
+    for (int instance : List.of(1, 2, 1, 2)) {
+      last = partition.lease();
+      send(partition.forReview(last, verdict(1)).setInstance(instance));
+    }
+
+    inquire(last, Step.STEP_ERASE);
+
+    assertThat(partition.job(job).getAttemptsList())
+        .extracting(Attempt::getErased)
+        .containsExactly(false, true, false, true);
   }
 
   @Test

@@ -66,7 +66,7 @@ final class Owing {
           transitions.recordFailure(job, it.report(), /* countsCrash= */ false);
       case Ending.Erased it -> {
         transitions.recordFailure(job, it.report(), /* countsCrash= */ false);
-        records.owed.erase(job, job.worker());
+        transitions.eraseOwedCases(job);
       }
       default -> {}
     }

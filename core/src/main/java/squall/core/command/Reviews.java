@@ -4,6 +4,7 @@ import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -28,6 +29,7 @@ import squall.core.state.batch.Batches;
 import squall.core.state.failures.ReviewTable;
 import squall.core.state.failures.WithheldSaves;
 import squall.core.state.results.Exits;
+import squall.core.state.running.Attempts;
 import squall.core.state.running.Started;
 
 /**
@@ -130,6 +132,7 @@ public final class Reviews {
         .setHolder(job.holder())
         .setEpoch(job.epoch())
         .setFirstEpoch(firstEpoch(job, machine))
+        .addAllFailedEpochs(now.format() >= 12 ? failedEpochs(job, machine) : List.of())
         .setWithheldSave(kept.hasWithheldSave())
         .setStandsAtMs(now.clockMs() + SILENCE_MS);
     transitions.setReview(job, review.build());
@@ -311,10 +314,13 @@ public final class Reviews {
   /** The machine was found broken, so its failure of this job, if it has one, does not count. */
   public void erase(Started job, String worker) {
     table.noteBroken(MachineIds.name(worker), now.wallMs());
-    if (failureOn(job, worker).isEmpty()) {
+    OpenFailure own = failureOn(job, worker).orElse(null);
+    if (own == null) {
       return;
     }
-    transitions.eraseFailedAttempts(job, MachineIds.name(worker));
+    List<Integer> epochs = own.getFailedEpochsList();
+    transitions.eraseFailedAttempts(
+        job, MachineIds.name(worker), epoch -> epochs.isEmpty() || epochs.contains(epoch));
     drop(job, worker);
   }
 
@@ -436,6 +442,14 @@ public final class Reviews {
   /** When that machine first failed the job, or else the epoch in hand. */
   private static int firstEpoch(Started job, String machine) {
     return failureOn(job, machine).map(OpenFailure::getFirstEpoch).orElse(job.epoch());
+  }
+
+  /** The latest that the machine has failed, with the epoch in hand. */
+  private static List<Integer> failedEpochs(Started job, String machine) {
+    List<Integer> epochs = new ArrayList<>();
+    failureOn(job, machine).ifPresent(it -> epochs.addAll(it.getFailedEpochsList()));
+    epochs.add(job.epoch());
+    return epochs.subList(Math.max(0, epochs.size() - Attempts.MOST_KEPT), epochs.size());
   }
 
   private static Optional<OpenFailure> find(Started job, Predicate<OpenFailure> test) {

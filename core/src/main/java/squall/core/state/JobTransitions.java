@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -476,11 +477,14 @@ public final class JobTransitions {
     attempts.noteUnheardFailure(job, epoch, exitCode, output);
   }
 
-  public void eraseFailedAttempts(Started job, String worker) {
-    attempts.erase(job, worker);
-    if (failures.keepsList(job)) {
-      records.owed.erase(job, worker);
-    }
+  public void eraseFailedAttempts(Started job, String worker, IntPredicate epochs) {
+    attempts.erase(job, worker, epochs);
+    failures.erase(job, worker);
+  }
+
+  /** For the machine of the attempt in hand. */
+  public void eraseOwedCases(Started job) {
+    failures.erase(job, job.worker());
   }
 
   /** As {@link OwedLists#record}, for a job with reports. */

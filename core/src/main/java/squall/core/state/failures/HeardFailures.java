@@ -2,7 +2,9 @@ package squall.core.state.failures;
 
 import com.google.common.collect.Iterables;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import squall.api.Attempt;
 import squall.api.Case;
 import squall.api.CaseReport;
 import squall.api.CaseReports;
@@ -33,6 +35,21 @@ public record HeardFailures(
     OwedLists owed) {
   public boolean keepsList(Started job) {
     return now.format >= 11 && job.batch.settings().shape().getReports();
+  }
+
+  /**
+   * As {@link OwedLists#erase}, unless a failure under that name still counts. The list knows
+   * machines only by their names, which need not be unique.
+   */
+  public void erase(Started job, String worker) {
+    Predicate<Attempt> counts =
+        it ->
+            it.getWorker().equals(worker)
+                && !it.getErased()
+                && Retries.isFailure(it, job.batch.spec());
+    if (keepsList(job) && (now.format < 12 || attempts.of(job).stream().noneMatch(counts))) {
+      owed.erase(job, worker);
+    }
   }
 
   public void record(Started job, Verdict failure, boolean countsCrash) {

@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import squall.api.Attempt;
 import squall.api.JobSpec;
 import squall.api.Outcome;
@@ -25,7 +26,7 @@ public final class Attempts {
   private static final int KEPT = 20;
 
   /** If so many bear on the verdict. Each may add 3 KiB to a lease. */
-  static final int MOST_KEPT = 100;
+  public static final int MOST_KEPT = 100;
 
   /** It is owed in place of the failed cases that were dropped, and no run has it. */
   private static final String UNLISTED_CASES = "(failures of too many attempts to keep)";
@@ -151,11 +152,11 @@ public final class Attempts {
   }
 
   /** Marks the attempts that failed in doubt of a machine, which has been found broken. */
-  public void erase(Started job, String worker) {
+  public void erase(Started job, String worker, IntPredicate epochs) {
     List<Attempt> all = new ArrayList<>(of(job));
     all.replaceAll(
         it ->
-            it.getFailedInDoubt() && it.getWorker().equals(worker)
+            it.getFailedInDoubt() && it.getWorker().equals(worker) && epochs.test(it.getEpoch())
                 ? it.toBuilder().setFailedInDoubt(false).setErased(true).build()
                 : it);
     write(job, all);
