@@ -530,6 +530,25 @@ final class BrokenMachinesTest {
     assertThat(fleet.jobs()).extracting(Job::getState).containsOnly(JobState.JOB_STATE_SUCCEEDED);
   }
 
+  @Test
+  void soDoTheyAfterAnEarlierWaitHasRunOut() {
+    fleet.fails = lease -> lease.getIndex() == 1;
+    fleet.lab.servers().getLast().crash(Crash.KILL, 60_000);
+    fleet.lab.sim.runFor(10_000);
+    SimWorker machine = fleet.sound(1);
+    fleet.submit(3, sweep -> sweep.getOptionsBuilder().setMaxRunning(1));
+    fleet.lab.sim.await("a verdict", () -> fleet.jobs().stream().anyMatch(Job::hasResult));
+    fleet.act(Verb.VERB_HOLD);
+    fleet.lab.sim.runFor(120_000);
+    fleet.sound(1).cutOff(22_000);
+    fleet.lab.sim.runFor(10_000);
+    fleet.spoil(machine);
+    fleet.act(Verb.VERB_RELEASE);
+
+    awaitRightVerdicts();
+    assertThat(fleet.quarantined()).isOne();
+  }
+
   /** The first are too few to wait long. For the rest, the sound machine is the last to be back. */
   @ParameterizedTest
   @CsvSource({"3, 5000, 40000, 0", "12, 60000, 100000, 27000"})

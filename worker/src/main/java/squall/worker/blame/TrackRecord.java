@@ -48,9 +48,10 @@ final class TrackRecord {
   /** It has passed since it last gave up on a failure. */
   boolean passedLast;
 
-  /** Since when every finding has said that a server or a machine is late. */
+  /** Since when findings have said, with no long gap, that a server or a machine is late. */
   long lateSinceMs = Long.MAX_VALUE;
 
+  private long heardAtMs = NEVER;
   private long passedAtMs = NEVER;
   private long lastPassBeganMs = NEVER;
   private long lastFailureBeganMs = NEVER;
@@ -97,6 +98,11 @@ final class TrackRecord {
     if (chanceOfSoFew(found.getNearFailures(), found.getNearPasses()) < CHANCE_OF_A_CHANGE) {
       fleetRate = leastRate(found.getNearFailures(), found.getNearPasses());
     }
+    if (nowMs - heardAtMs > SecondRuns.PATIENT_MS) {
+      // All may have come back meanwhile, so this may be another outage.
+      lateSinceMs = Long.MAX_VALUE;
+    }
+    heardAtMs = nowMs;
     lateSinceMs = found.getMayMissOthers() ? Math.min(lateSinceMs, nowMs) : Long.MAX_VALUE;
     boolean getsOn = found.getLikeWorkGetsOn() || found.getLikePasses() > fleetPasses;
     if (getsOn && nowMs - passedAtMs > ECHO_MS) {
