@@ -11,7 +11,7 @@ Without slices a second run had a whole limit too, so a faster machine passed jo
 
 **Tests.** `SlicesTest.aSecondRunGetsOnlyWhatIsLeftOfTheTimeLimit`, `TrueFailuresTest.aFasterMachinePassesNoOverrunByResumingIt`, `SpentTimeTest`.
 
-**Cost.** If a machine is so slow that jobs which save time out on it, those timeouts stand. It looks like a job that is too long. That is a stated limit, which `BrokenMachinesTest.aSlowOnesTimeoutsStandIfTheirJobsHadSaved` pins.
+**Cost.** If a machine is so slow that jobs which save time out on it, those timeouts stand. It looks like a job that is too long. That is a known issue (K8, L12), and `BrokenMachinesTest.aSlowOneFailsNoJobThatSaves` is expected to fail.
 
 **Why that stays.** Take a limit of 10 s. A job saves after 8 s on one machine and times out, and another would do the rest in 7 s. If the first machine is four times slower, the job needs 9 s and is sound. If they are alike, it needs 15 s and must fail.
 Only a run from the start tells which, and promise 3 forbids one. A whole limit for each run compares the machines only on the rest of the job, and so passes overruns whenever one is a little faster. `aFasterMachinePassesNoOverrunByResumingIt` is that twin.

@@ -59,7 +59,7 @@ On the commits shortly before it, from 752973f9 on:
 
 **What these runs leave out.** Only the simulation cuts power. The regions had no delay between them, and the logins came from a stand-in for a provider.
 No run restored a backup, the scripts that show earlier bugs were not run, and nothing has run against Amazon S3 or a live cloud.
-Of the recording programs, only the audit and the rig are in this repository. [A broken machine can still fail sound jobs](../../docs/limits.md#a-sound-job-can-fail).
+Of the recording programs, only the audit and the rig are in this repository. [A broken machine can still fail sound jobs](../../README.md#known-issues).
 
 ### Their misses
 

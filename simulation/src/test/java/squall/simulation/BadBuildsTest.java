@@ -167,19 +167,22 @@ final class BadBuildsTest {
     assertThat(fleet.misjudged()).isEmpty();
   }
 
-  /** A limit: with no sound machine to ask, it looks like a sweep that truly fails. */
+  /** Until the sound machine has room, it looks like a sweep that truly fails. */
   @Test
-  void brokenMachinesThatAgreeFailAJobIfNoSoundOneTakesIt() {
+  @Tag("known-issue")
+  void brokenMachinesThatAgreeWaitForOneThatIsFull() {
     JudgedFleet fleet = new JudgedFleet(1);
-    fleet.full(Integer.MAX_VALUE);
+    fleet.full(30_000);
     IntStream.range(0, 4).forEach(_ -> fleet.broken(4));
     fleet.submit(20);
 
     var _ = fleet.awaitVerdicts(600_000);
 
-    assertThat(fleet.jobs())
+    assertThat(fleet.misjudged())
         .allMatch(job -> job.getState() == JobState.JOB_STATE_FAILED)
         .allMatch(job -> machinesOf(job).size() >= 3);
+    assertThatThrownBy(() -> assertThat(fleet.misjudged()).as("wrong verdicts").isEmpty())
+        .hasMessageContaining("wrong verdicts");
   }
 
   private static Set<String> machinesOf(Job job) {

@@ -219,29 +219,33 @@ final class BrokenMachinesTest {
 
   @Test
   void victimsThatHadSavedGetTheTimeToStartUpAgain() {
-    resumeFrom(new Fate(8_000, 127, false, true));
+    SimWorker machine = fleet.broken(16);
+    machine.decideFates(_ -> new Fate(8_000, 127, false, true));
+    fleet.submit(16, sweep -> sweep.getJobBuilder().setTimeoutMs(10_000));
+    fleet.lab.sim.await("a full machine", () -> machine.running() == 16);
+    fleet.sound(16).decideFates(_ -> new Fate(7_000, 0));
 
+    var _ = fleet.awaitVerdicts(120_000);
     assertThat(fleet.misjudged()).isEmpty();
     assertThat(fleet.quarantined()).isOne();
   }
 
-  /** A limit. Its twin is {@code TrueFailuresTest.aFasterMachinePassesNoOverrunByResumingIt}. */
+  /** A fix must keep {@code TrueFailuresTest.aFasterMachinePassesNoOverrunByResumingIt}. */
   @Test
-  void aSlowOnesTimeoutsStandIfTheirJobsHadSaved() {
-    resumeFrom(new Fate(16_000, 0, false, true));
+  @Tag("known-issue")
+  void aSlowOneFailsNoJobThatSaves() {
+    Lab lab = fleet.lab;
+    lab.worker(16).slowDown(4);
+    var _ = lab.worker(16);
+    Script saving = new Script(7_000, 1_000, 0);
+    var sweep = lab.submitSweep(32, saving, it -> it.getJobBuilder().setTimeoutMs(10_000));
 
-    assertThat(fleet.jobs())
-        .hasSize(16)
-        .allMatch(job -> job.getResult().getOutcome() == Outcome.OUTCOME_TIMEOUT);
-  }
-
-  private void resumeFrom(Fate onBrokenMachine) {
-    SimWorker machine = fleet.broken(16);
-    machine.decideFates(_ -> onBrokenMachine);
-    fleet.submit(16, sweep -> sweep.getJobBuilder().setTimeoutMs(10_000));
-    fleet.lab.sim.await("a full machine", () -> machine.running() == 16);
-    fleet.sound(16).decideFates(_ -> new Fate(7_000, 0));
-    var _ = fleet.awaitVerdicts(120_000);
+    lab.sim.awaitEnd();
+    List<Outcome> outcomes =
+        sweep.ids().stream().map(id -> lab.truth.job(id).getResult().getOutcome()).toList();
+    assertThat(outcomes).filteredOn(Outcome.OUTCOME_SUCCEEDED::equals).hasSizeGreaterThan(15);
+    assertThatThrownBy(() -> assertThat(outcomes).containsOnly(Outcome.OUTCOME_SUCCEEDED))
+        .hasMessageContaining("OUTCOME_TIMEOUT");
   }
 
   @Test
@@ -303,6 +307,38 @@ final class BrokenMachinesTest {
     Job job = fleet.jobs().getFirst();
     assertThat(job.hasResult()).isTrue();
     assertThat(job.getState()).isEqualTo(JobState.JOB_STATE_FAILED);
+  }
+
+  /** Its machine stays, and fails every job that it begins, while the other passes all its own. */
+  @Test
+  @Tag("known-issue")
+  void jobsWhoseFalseFindingsWereAcceptedPassInTheEnd() {
+    fleet.fails = Lease::hasCheckpoint;
+    fleet.broken(4, new Fate(3_000, 127, false, true));
+    fleet.sound(12);
+    fleet.submit(32, sweep -> sweep.getJobBuilder().setRetries(3));
+
+    var _ = fleet.awaitVerdicts(600_000);
+    assertThat(fleet.jobs()).allMatch(Job::hasResult);
+    assertThatThrownBy(
+            () ->
+                assertThat(fleet.jobs())
+                    .extracting(Job::getState)
+                    .containsOnly(JobState.JOB_STATE_SUCCEEDED))
+        .hasMessageContaining("JOB_STATE_FAILED");
+  }
+
+  /** Its passes of the other tests vouch for it. */
+  @Test
+  @Tag("known-issue")
+  void oneThatLacksWhatOnlySomeTestsNeedFailsNone() {
+    fleet.sound(4).breakFor(lease -> lease.getIndex() % 4 == 0, 10);
+    fleet.sound(4);
+    fleet.submit(200);
+
+    var _ = fleet.awaitVerdicts(600_000);
+    assertThat(fleet.jobs()).allMatch(Job::hasResult);
+    assertThatThrownBy(this::awaitRightVerdicts).hasMessageContaining("JOB_STATE_FAILED");
   }
 
   @Test
@@ -440,8 +476,9 @@ final class BrokenMachinesTest {
     assertThatThrownBy(this::awaitRightVerdicts).hasMessageContaining("JOB_STATE_FAILED");
   }
 
+  /** The first four fail while there is no other machine. */
   @Test
-  void aFewLongFailuresThatNoJobFollowsStandAndAreNamedOnceTheMachineIsFoundBroken() {
+  void failuresThatStoodAreNamedOnceTheirMachineIsFoundBroken() {
     fleet.failMs = 61_000;
     SimWorker machine = fleet.broken(16);
     fleet.submit(4);
@@ -622,12 +659,20 @@ final class BrokenMachinesTest {
     assertThat(fleet.jobs()).extracting(Job::getState).containsOnly(JobState.JOB_STATE_FAILED);
   }
 
-  /** It leaves the same record as that one. */
+  /** It leaves the same record as that one, so its jobs cannot pass. But users must be told. */
   @Test
-  void soDoThoseOfABrokenMachineThatLeavesUnjudged() {
+  @Tag("known-issue")
+  void thoseOfABrokenMachineThatLeavesUnjudgedAreNamedForARerun() {
     leaveUnjudged(() -> fleet.broken(4));
 
-    assertThat(fleet.jobs()).extracting(Job::getState).containsOnly(JobState.JOB_STATE_FAILED);
+    assertThat(fleet.jobs()).allMatch(Job::hasResult);
+    List<String> wrong = fleet.misjudged().stream().map(Job::getId).toList();
+    List<String> named =
+        failures().getBrokenMachinesList().stream()
+            .flatMap(it -> it.getJobsList().stream())
+            .toList();
+    assertThatThrownBy(() -> assertThat(named).as("jobs to rerun").containsAll(wrong))
+        .hasMessageContaining("jobs to rerun");
   }
 
   private void leaveUnjudged(Supplier<SimWorker> newMachine) {
