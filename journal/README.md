@@ -142,6 +142,7 @@ A file describes the code of its own time, and its figures are of the commits th
 - [Keeping a machine's trouble out of verdicts](whose-fault.md)
 - [Other machines judge a machine](other-machines-judge.md). **Partly superseded** by [the comparison with the fleet](compare-with-the-fleet.md)
 - [A machine is compared with the fleet](compare-with-the-fleet.md)
+- [Which wrong failures stand, and what would stop them](which-failures-stand.md)
 - [Telling a bad machine from a bad job](bad-machines.md). **Superseded** by [other machines judge](other-machines-judge.md)
 - [One list of owed failures for each job](owed-cases.md). **Partly superseded** by the next two
 - [A failure stands by when it appeared](standing-by-appearance.md)
