@@ -8,10 +8,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
-import java.time.Instant;
-import java.time.temporal.ChronoField;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -121,7 +120,7 @@ public final class Workspace {
   }
 
   private static boolean dropsFractionsOfTimes(Path trial) throws IOException {
-    FileTime time = FileTime.from(Instant.now().with(ChronoField.NANO_OF_SECOND, 1_000));
+    FileTime time = FileTime.from(1_700_000_000_000_001L, TimeUnit.MICROSECONDS);
     Files.setLastModifiedTime(Files.createFile(trial), time);
     boolean isKept = Files.getLastModifiedTime(trial).equals(time);
     Files.delete(trial);
