@@ -132,6 +132,17 @@ public final class Processes {
     return lists(pid, "SigBlk:", signal);
   }
 
+  /**
+   * Whether it handles or blocks one signal, and does not block another. It looks only once, since
+   * a shell blocks all signals for a moment at each fork.
+   */
+  public static boolean takesButDoesNotBlock(int pid, Signal taken, Signal unblocked) {
+    String status = read("/proc/" + pid + "/status");
+    long blocked = signals(status, "SigBlk:");
+    return ((signals(status, "SigCgt:") | blocked) & bit(taken)) != 0
+        && (blocked & bit(unblocked)) == 0;
+  }
+
   /** That hides which signals it waits for. */
   public static boolean isInSigwait(int pid) {
     return sleepsIn(pid).contains("sigtimedwait");

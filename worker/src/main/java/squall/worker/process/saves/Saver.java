@@ -50,7 +50,7 @@ record Saver(int pid, Signal signal, List<Integer> ancestors, boolean mayOnlyTid
     List<Integer> candidates =
         chain.stream().filter(pid -> !Processes.name(pid).equals("timeout")).toList();
     return candidates.stream()
-        .filter(pid -> takes(pid, signal) && !takesAll(pid))
+        .filter(pid -> takesInParticular(pid, signal))
         .findFirst()
         .or(() -> candidates.stream().filter(pid -> Processes.hasHandler(pid, signal)).findFirst())
         .map(pid -> new Saver(pid, signal, chain.subList(0, chain.indexOf(pid)), catchesAll(pid)));
@@ -62,8 +62,10 @@ record Saver(int pid, Signal signal, List<Integer> ancestors, boolean mayOnlyTid
         || Processes.isInSigwait(pid);
   }
 
-  private static boolean takesAll(int pid) {
-    return catchesAll(pid) || (Processes.blocks(pid, Signal.VTALRM) && !Processes.isInSigwait(pid));
+  private static boolean takesInParticular(int pid, Signal signal) {
+    return !catchesAll(pid)
+        && (Processes.isInSigwait(pid)
+            || Processes.takesButDoesNotBlock(pid, signal, Signal.VTALRM));
   }
 
   /** Hardly any program asks for that one. */
