@@ -149,6 +149,8 @@ def retries(history: History) -> Iterator[str]:
         # A failure that was heard of late uses no retry, but makes a pass flaky.
         late = [one for one in view.get("attempts", []) if one.get("failedUnheard")]
         failures += job.real_failures([one.get("exitCode", 0) for one in late])
-        failures += "lateFailure" in view and not view.get("result", {}).get("skipped")
+        failures += bool(view.get("lateFailure"))
+        if "may have skipped" in view.get("lateFailure", ""):
+            continue  # It is in doubt, and flaky only if it had been so before.
         if bool(view.get("flaky")) != (job.state == "succeeded" and failures > 0):
             yield f"{job.id} is {job.state} after {failures} failures; flaky is {view.get('flaky')}"
