@@ -40,5 +40,6 @@ A waiver clears the doubt, and is in the record of actions. It does not count in
 
 ## The check
 
-`OneVerdictTest` plays the worker on a real server. For twelve seeded families it asks `wait`, `Count`, `GetSweep`, each job, JUnit, two exports, `--after`,
-a repeated `submit --wait` and the queue, with and without filters and reruns, and demands one answer. It does not ask the Python client, which reads the same counts, or a webhook.
+`OneVerdictTest` plays the worker on a real server. For eight seeded families it asks `wait`, `Count`, `GetSweep`, each job, JUnit, two exports, `--after`,
+a repeated `submit --wait` and the queue, with and without filters and reruns, and demands one answer. Its first seeds were close together, and most families failed for some other reason, so with the job's mark taken out only one of twelve noticed. Skips are now likelier, and six of eight notice.
+It does not ask the Python client, which reads the same counts, or a webhook.

@@ -10,4 +10,4 @@ verdicts-10. Found by a model that tested verdicts.
 
 **Cost.** Two more counts at the end.
 
-**Test.** `OneVerdictTest.allWaysAgreeOnARandomFamily`.
+**Test.** `OneVerdictTest.aStepThatIsStartedAgainCountsReruns`.

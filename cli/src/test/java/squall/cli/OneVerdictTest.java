@@ -72,12 +72,12 @@ class OneVerdictTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
   void allWaysAgreeOnARandomFamily(int seed) throws Exception {
-    Random random = new Random(seed);
+    Random random = new Random(seed * 7_919L);
     List<String> family = new ArrayList<>(List.of(ok(submit(TESTS))));
-    take(TESTS).forEach(lease -> end(lease, random));
-    for (int reruns = 1 + random.nextInt(2); reruns > 0; reruns--) {
+    take(TESTS).forEach(lease -> complete(lease, random.nextInt(2)));
+    for (int reruns = 1 + random.nextInt(3); reruns > 0; reruns--) {
       String of = family.get(random.nextInt(family.size()));
       family.add(ok("rerun", of, "--state=succeeded,failed,cancelled"));
       take(TESTS).forEach(lease -> end(lease, random));
@@ -153,6 +153,17 @@ class OneVerdictTest {
     Selector gate = Selector.newBuilder().setId(original).setWithReruns(true).build();
     assertThat(ask(gate, export.get())).doesNotContainValue(hadFailed);
     assertThat(runs(next)).isEqualTo(!hadFailed);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aStepThatIsStartedAgainCountsReruns(int exitCode) {
+    String original = ok(submit(1));
+    complete(take(1).getFirst(), 1 - exitCode);
+    ok("rerun", original, "--state=succeeded,failed");
+    complete(take(1).getFirst(), exitCode);
+
+    assertThat(desk.run(submit(1, "--wait")).exitCode()).isEqualTo(exitCode);
   }
 
   @Test
@@ -255,8 +266,8 @@ class OneVerdictTest {
 
   private void end(Lease lease, Random random) {
     switch (random.nextInt(8)) {
-      case 0, 1 -> complete(lease, 1);
-      case 2, 3 -> complete(lease, SKIP);
+      case 0 -> complete(lease, 1);
+      case 1, 2, 3 -> complete(lease, SKIP);
       case 4 -> {
         ok("cancel", lease.getJobId());
         if (random.nextBoolean()) {
