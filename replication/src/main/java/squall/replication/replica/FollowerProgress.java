@@ -170,7 +170,7 @@ final class FollowerProgress {
     } else if (awaitsRoom()) {
       close();
     } else if (snapshot != null
-        && (!reachable || report.getPolling() || context.recovery.outvoted() || !snapshot.tick())) {
+        && (report.getPolling() || context.recovery.outvoted() || !snapshot.tick(reachable))) {
       endSnapshot(limit());
     }
     boolean behind =

@@ -23,6 +23,9 @@ final class SnapshotSender {
   private static final long ASK_MS = 1000;
   private static final long GIVE_UP_MS = 60_000;
 
+  /** A follower that is out of reach may only be paused, but it holds one of the few places. */
+  private static final long OUT_OF_REACH_MS = 15_000;
+
   private final ReplicaContext context;
   private final NodeContext node;
   private final String to;
@@ -93,13 +96,13 @@ final class SnapshotSender {
   }
 
   /** Says whether to go on. */
-  boolean tick() {
+  boolean tick(boolean reachable) {
     idleMs += PULSE_MS;
     if (idleMs % ASK_MS == 0 && !unacknowledged.isEmpty()) {
       Chunk.Builder ask = Chunk.newBuilder().setTransfer(transfer).setSequence(sequence);
       context.send(to, Traffic.BULK, context.envelope().setChunk(ask.setQuestion(question)));
     }
-    return idleMs < GIVE_UP_MS;
+    return idleMs < (reachable ? GIVE_UP_MS : OUT_OF_REACH_MS);
   }
 
   void close() {
