@@ -20,7 +20,7 @@ Promise 5 had ten allowances, and nothing added them up. The first two alone mad
 |---|---|---|
 | `PartitionBatcher`, `Route` | An entry keeps its place. After 3 s the leader is asked each second whether it still has it, on the stream that the entry took, so a lost one is found as soon as before | The timeout as an entry's end |
 | The same | Renewals that find no place for a second go in an entry of their own. Results wait up to 15 s for a place | Dropping both after 4 s |
-| `Scouts` | A worker keeps its stream, and opens others that only renew. It moves when one is confirmed first | Hanging up on silence, on "busy" and on unconfirmed renewals |
+| `Scouts` | A worker keeps its stream, and opens others that only renew. It moves when one gets an answer other than "busy" first | Hanging up on silence and on "busy" |
 | `Answers` | A worker whose reports wait is told so, at most once in 10 s | Nothing: it took them for silence |
 | `ReadingMark` | Silence counts only up to what the server has read | The sweep's own clock |
 | `Connections` | A worker's time to show its token begins with its handshake | Evicting those in line after 3 s |
@@ -33,12 +33,31 @@ Other work shared the machine, so times are rough. "Before" is the code just ahe
 
 | Trigger | Before | Now |
 |---|---|---|
-| A third of the processor time that the load takes, for 60 s | 180,260 healthy leases lost; 2 workers left connected | None lost; all stay connected |
-| Half, for 110 s | At f2ec0117, orphans were queued again after 64 to 95 s | 34 s at most |
-| Half for 100 s, and then 1.3 times | 3 jobs a second of 1,250 a minute later; 37,713 leases lost | It catches up within 20 s; none lost |
+| A third of the processor time that the load takes, for 60 s | 180,260 healthy leases lost; 2 workers left connected | All stay connected. None lost in one run, and **3,093** in another |
+| Half, for 110 s | At f2ec0117, orphans were queued again after 64 to 95 s | 34 and 43 s at most, in two runs |
+| Half for 100 s, and then 1.3 times | 3 jobs a second of 1,250 a minute later; 37,713 leases lost | It catches up within 20 to 30 s; none lost, in two runs |
+| A third for 120 s, with 5,000 machines | Not run | None lost; 45 s at most |
+| A sixth for 60 s | Not run | **107** lost; requeues of up to **66 s** by a rig that fell behind |
 | A nearly full server pauses for 3 s | 200 workers cut off | None |
 
 The changes were not measured apart.
+
+On a quiet machine of 32 cores, f2ec0117 and this change ran `release-day-short.toml` at 1.5 in turn, cut to 150 s. It loses a zone and then a leader.
+
+| Three runs each | f2ec0117 | Now |
+|---|---|---|
+| Failover, ms | 584; 446; 515 | 526; 452; 458 |
+| A submission's p99 in the worst window, ms | 126; 54; 46 | 46; 40; 43 |
+| Longest requeue, s | 33; 33; 35 | 35; 33; 35 |
+| Healthy leases lost | 0 | 0 |
+| A checkpoint's p99, s | 6.4; 6.4; 6.2 | **6.7; 6.6; 6.5** |
+| The longest checkpoint, s | 9.6; 9.4; 9.5 | **12.8; 12.9; 12.8** |
+| The busiest server's CPU, s | 425; 386; 377 | 373; 384; 374 |
+
+In so short a run both miss the gates for checkpoints and goodput, and no others but for the first run of f2ec0117, whose host was busy. The whole `release-day.toml` was not run.
+The checkpoints were not traced. A scout's commit would explain the 0.3 s, and the longer patience with a slow server the 3.4 s.
+
+`bench/overload.py` ran once for each. At capacity, a checkpoint's p99 went from 5.8 to **6.3 s**, which misses its gate. At 2.5 times that it went from 13.6 to 6.7 s, and unanswered reads from 10,253 to 967. Neither lost a lease.
 
 ## Options
 
@@ -54,6 +73,7 @@ The changes were not measured apart.
 
 ## Wrong guesses
 
+- **We let a worker move only for a confirmation.** That [kept it at a server that was cut off](bugs/scouts-linger-at-a-cut-off-server.md).
 - **We meant renewals to wait in the front for a place.** Ticks do not wait, so they would have passed renewals in the log. Hence the entries out of turn.
 - **We left a worker's offer open while its server was silent.** After a long cut, that server granted jobs just as a scout won, and they waited 30 s for nobody (`CrowdsTest`). The offer now closes.
 - **We gave each simulated task a cost, and expected the collapse.** The old code and the new held and failed alike, since pulses and ticks then fill the loop: both lose leases at 20 ms a task, and no server is ready at 40.
@@ -61,6 +81,7 @@ The changes were not measured apart.
 
 ## Where it ends
 
+On real processes, [at about a third](bugs/deep-starvation-loses-leases.md) of the processor time that the load takes.
 A renewal goes into the log in order with the ticks, so late applying alone costs no lease. What costs one is time before the log: in the sockets, the front and the replicas' loops.
 That may take the lease less the period of renewals, which is 20 s, plus the grace. Promise 5 holds while an expiry is applied within 22 s of its tick, and the grace shrinks to nothing by the time that commits take 9 s.
 

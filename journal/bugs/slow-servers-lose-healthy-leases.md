@@ -7,6 +7,6 @@ After a like spell the cluster took 3 jobs a second of 1,250, a minute after its
 
 **Cause.** Fronts gave up entries that stayed in the log, and workers gave up streams and handshakes. Each new try made the servers slower.
 
-**Fix.** [Being slow cancels nothing](../being-slow-cancels-nothing.md), which has the figures and the costs. The large runs' own losses were never traced, and those runs were not repeated.
+**Fix.** [Being slow cancels nothing](../being-slow-cancels-nothing.md), which has the figures and the costs. It is [not whole](deep-starvation-loses-leases.md). The large runs' own losses were never traced, and those runs were not repeated.
 
 **Tests.** `StarvedClusterTest`, `SlowPartitionTest.resultsWaitForASlowPartitionAndEnterItsLogOnce`, `PatienceTest`, and the worker's `FailoverTest.ifAllServersAreSlowAMachineKeepsItsStreamAndSeldomTriesAnother`.

@@ -1,11 +1,13 @@
 package squall.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.simulation.Lab.LEASE_MS;
 import static squall.simulation.Lab.PROMISED_MS;
 
 import java.util.List;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -54,6 +56,17 @@ final class StarvedClusterTest {
 
   static LongStream seeds() {
     return LongStream.rangeClosed(1, 8);
+  }
+
+  /** See journal/bugs/deep-starvation-loses-leases.md. */
+  @Test
+  @Tag("known-issue")
+  void leasesAndPromiseFiveOutlastLoopsThatFallEverFurtherBehind() {
+    Lab lab = new Lab(Setup.standard(3));
+    List<SimWorker> workers = lab.busyWorkers(WORKERS, SLOTS);
+
+    assertThatThrownBy(() -> starve(lab, workers, 30, 0, () -> {}))
+        .isInstanceOf(AssertionError.class);
   }
 
   /** The kernel's queue takes longer than a worker's patience, so none who hangs up gets in. */

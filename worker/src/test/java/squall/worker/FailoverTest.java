@@ -96,6 +96,38 @@ class FailoverTest {
   }
 
   @Test
+  void theMachinesOfACutOffServerGetPastDeadOnesInTime() {
+    cluster.health = new Health[7];
+    Arrays.fill(cluster.health, Health.WELL);
+    start(200);
+    List<FakeJob> jobs = cluster.sweep(200, HOUR);
+    time.advance(10_000);
+    cluster.health[0] = Health.CUT_FROM_PEERS;
+    IntStream.rangeClosed(1, 3).forEach(cluster::kill);
+    time.advance(60_000);
+
+    assertThat(jobs).allMatch(job -> job.outcomes().isEmpty());
+  }
+
+  /** One of them may reach the partitions that are not out. */
+  @ParameterizedTest
+  @CsvSource({"CUT_FROM_PEERS", "FROZEN"})
+  void whileNoServerCanConfirmAMachineTakesItsResultsToAnother(Health ofItsOwn) {
+    FakeMachine machine = new FakeMachine(cluster, 1);
+    cluster.submit(2_000);
+    time.advance(1_000);
+    int own = machine.session().server;
+    Arrays.fill(cluster.health, Health.CUT_FROM_PEERS);
+    cluster.health[own] = ofItsOwn;
+    time.advance(15_000);
+
+    assertThat(machine.sessions)
+        .filteredOn(it -> it.server != own)
+        .flatMap(it -> it.received)
+        .anyMatch(it -> it.getReportsCount() > 0);
+  }
+
+  @Test
   void aResultThatWasNotAnsweredGoesToTheNextServerAfterARenewal() {
     FakeMachine machine = new FakeMachine(cluster, 1);
     FakeJob job = cluster.submit(1_000);

@@ -409,9 +409,9 @@ public final class Connection {
 
     @Override
     public void onNews(Scouts.Scout scout) {
-      if (!isHeard() || (scout.isConfirmed() && isSilent())) {
+      if (!isHeard() || (scout.isPrompt() && isSilent())) {
         adopt(scout);
-      } else if (scout.isConfirmed()) {
+      } else if (scout.isPrompt()) {
         scouts.pause();
         leave(Connection.this.patienceMs() / 4);
       }

@@ -167,7 +167,7 @@ public final class Renewals {
     if (answer.getBusy()) {
       onBusy();
     } else if (answer.getUnconfirmed()) {
-      onUnconfirmed();
+      onUnconfirmed(true);
     } else {
       unconfirmed = 0;
       confirmedMs = scheduler.nowMs();
@@ -181,6 +181,7 @@ public final class Renewals {
    * say this too, so only confirmations count.
    */
   private void onBusy() {
+    unconfirmed = 0;
     connection.onSlowness();
     if (scheduler.nowMs() - confirmedMs >= connection.leaseMs() * 2 / 5) {
       connection.lookElsewhere();
@@ -188,9 +189,12 @@ public final class Renewals {
     retrySoon();
   }
 
-  private void onUnconfirmed() {
+  /** A server that says so, and is not busy, is cut off from a partition. Waiting will not help. */
+  private void onUnconfirmed(boolean saidSo) {
     if (++unconfirmed < UNCONFIRMED_TO_DOUBT) {
       renewNow();
+    } else if (saidSo) {
+      connection.move(connection.patienceMs() / 4);
     } else {
       connection.lookElsewhere();
       retrySoon();
@@ -207,7 +211,7 @@ public final class Renewals {
     if (overdue.lateMs() > connection.patienceMs() / 4) {
       overdue.setIn(overdueMs());
     } else if (connection.isHeard() && !connection.isSilent()) {
-      onUnconfirmed();
+      onUnconfirmed(false);
     }
   }
 

@@ -21,8 +21,6 @@ final class Scouts {
   /** With its own stream, that gets a worker past five silent servers. */
   private static final int MOST = 4;
 
-  private static final int UNCONFIRMED_TO_GIVE_UP = 2;
-
   /** The worker's connection, as its scouts see it. */
   interface Owner {
     String pickServer();
@@ -47,7 +45,7 @@ final class Scouts {
 
     long backoffMs();
 
-    /** A scout has been spoken to, and perhaps has had its renewal confirmed. */
+    /** A scout has been spoken to, and may now be prompt. */
     void onNews(Scout scout);
 
     void onFailure(String server, Status why);
@@ -100,11 +98,11 @@ final class Scouts {
     open.clear();
   }
 
-  /** One that has been confirmed, or else the newest that has been spoken to. */
+  /** One that is prompt, or else the newest that has been spoken to. */
   @Nullable Scout best() {
     Scout best = null;
     for (Scout scout : open) {
-      best = scout.heard && (best == null || !best.confirmed) ? scout : best;
+      best = scout.heard && (best == null || !best.prompt) ? scout : best;
     }
     return best;
   }
@@ -148,8 +146,7 @@ final class Scouts {
 
     private ServerTransport.@Nullable Listener heir;
     private boolean heard;
-    private boolean confirmed;
-    private int unconfirmed;
+    private boolean prompt;
 
     private Scout(String server) {
       this.server = server;
@@ -157,8 +154,12 @@ final class Scouts {
       stream.send(owner.renewal(true));
     }
 
-    boolean isConfirmed() {
-      return confirmed;
+    /**
+     * Its server has answered a renewal, and not with "busy". While a partition is out no server
+     * can confirm one, and the worker must still get its results to the others.
+     */
+    boolean isPrompt() {
+      return prompt;
     }
 
     /** Makes it the worker's own stream, and closes the others. Gives what it has kept. */
@@ -195,18 +196,8 @@ final class Scouts {
         owner.onTime(message.getTimeMs());
       }
       kept.add(message.toBuilder().clearRenewals().clearTimeMs().build());
-      int before = unconfirmed;
       for (RenewalAnswer answer : message.getRenewalsList()) {
-        confirmed |= !answer.getUnconfirmed();
-        unconfirmed += answer.getUnconfirmed() && !answer.getBusy() ? 1 : 0;
-      }
-      if (!confirmed && unconfirmed >= UNCONFIRMED_TO_GIVE_UP) {
-        close();
-        hurry();
-        return;
-      }
-      if (!confirmed && unconfirmed > before) {
-        stream.send(owner.renewal(false));
+        prompt |= !answer.getBusy();
       }
       owner.onNews(this);
     }
