@@ -33,7 +33,7 @@ Other work shared the machine, so times are rough. "Before" is the code just ahe
 
 | Trigger | Before | Now |
 |---|---|---|
-| A third of the processor time that the load takes, for 60 s | 180,260 healthy leases lost; 2 workers left connected | All stay connected. None lost in one run, and **3,093** in another |
+| A third of the processor time that the load takes, for 60 s | 180,260 healthy leases lost; 2 workers left connected | All stay connected. Three runs lost 0, **3,093** and **325**. Requeues took up to 51 s |
 | Half, for 110 s | At f2ec0117, orphans were queued again after 64 to 95 s | 34 and 43 s at most, in two runs |
 | Half for 100 s, and then 1.3 times | 3 jobs a second of 1,250 a minute later; 37,713 leases lost | It catches up within 20 to 30 s; none lost, in two runs |
 | A third for 120 s, with 5,000 machines | Not run | None lost; 45 s at most |

@@ -2,8 +2,8 @@
 
 What is left of limits-1 and limits-2. Open. Found by the model that made [the fix](../being-slow-cancels-nothing.md), as it repeated the case.
 
-**How it shows.** With a third of the processor time that 10,000 machines took, for 60 s, one run lost no lease, and one lost 3,093 of 250,000. Before the fix it was 180,260.
-All workers stayed connected, and the leases ran out just after the cores came back. With a sixth, 107 were lost, and the rig reported requeues of up to 66 s, though it had itself fallen behind.
+**How it shows.** With a third of the processor time that 10,000 machines took, for 60 s, three runs lost 0, 3,093 and 325 leases of 250,000. The rig fell behind in the first and the last. Before the fix it was 180,260.
+All workers stayed connected. In the second run the leases ran out just after the cores came back. With a sixth, 107 were lost, and the rig reported requeues of up to 66 s, though it had itself fallen behind.
 
 **Cause. Not traced.** A tick is made at the leader. A renewal first waits in its socket, its front, and the replicas' loops of two servers. If that takes 25 s the ticks pass it, and with commits that slow no grace is left.
 The simulation loses leases once each task takes 20 ms, and those loops fall ever further behind.
