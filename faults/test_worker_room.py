@@ -1,6 +1,7 @@
 """Jobs with inputs, on a worker whose disk is small or full."""
 
 import os
+import signal
 
 from driver.waiting import until
 
@@ -50,6 +51,23 @@ class RoomTest(WorkerTest):
 
     def test_an_input_that_is_larger_than_the_disk_fails_its_job(self) -> None:
         self.assertIn("could not fetch", self.output(self.script("true", self.input(40)), "failed"))
+
+    def test_copies_of_an_input_leave_room_for_the_jobs_that_read_them(self) -> None:
+        self.only_worker.stop(signal.SIGTERM)
+        self.worker("--work-dir", self.disk, "--slots=6")
+        script = 'echo >> "$T/began"; await go; head -c 4M /dev/zero > scratch'
+        sweep = self.script(script, "--array=1-6", "--at-most-once", self.input(5))
+        jobs = [f"{sweep}:{index}" for index in range(1, 7)]
+
+        def have_all_been_tried() -> bool:
+            attempts = (self.one.job(job).get("attempts", [{}]) for job in jobs)
+            return len(self.host.lines("began")) + sum("cause" in it[0] for it in attempts) >= 6
+
+        until(have_all_been_tried, 90, "each job has begun, or was handed back")
+        (self.host.folder / "go").touch()
+
+        for job in jobs:
+            self.output(job)
 
     def test_a_fetch_that_found_the_cache_full_is_no_failed_test(self) -> None:
         self.output(self.script("true", self.input(20)))

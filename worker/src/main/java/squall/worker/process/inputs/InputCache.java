@@ -98,7 +98,7 @@ public final class InputCache {
     Entry twin = useFilledCopy(entry.key.content());
     try {
       evict(space.forInputs());
-      requireRoom(entry);
+      requireRoom(entry, /* isFurtherCopy= */ twin != null);
       Files.createDirectory(entry.folder, PosixFilePermissions.asFileAttribute(OURS_ALONE));
       if (twin != null && twin.isWhole()) {
         twin.copyTo(entry.path(), user);
@@ -115,15 +115,27 @@ public final class InputCache {
     }
   }
 
-  /** A fetch that cannot end would only fill the disk under the other jobs. */
-  private void requireRoom(Entry entry) throws IOException {
+  /**
+   * A fetch that cannot end would only fill the disk under the other jobs. So would a copy for
+   * every slot, so further copies leave the jobs as much room as inputs take, up to half the disk.
+   */
+  private void requireRoom(Entry entry, boolean isFurtherCopy) throws IOException {
     Path place = entry.folder.resolveSibling("");
-    if (Disk.of(place, true).freeBytes() < entry.size) {
+    Disk disk = Disk.of(place, true);
+    long forJobs = isFurtherCopy ? Math.min(bytesInUse() + entry.size, disk.bytes() / 2) : 0;
+    if (disk.freeBytes() < entry.size + forJobs) {
       dropUnused();
-      if (Disk.of(place, true).freeBytes() < entry.size) {
+      if (Disk.of(place, true).freeBytes() < entry.size + forJobs) {
         throw new IOException(DISK_FULL);
       }
     }
+  }
+
+  private synchronized long bytesInUse() {
+    return entries.values().stream()
+        .filter(it -> it.users > 0 && it.manifest != null)
+        .mapToLong(it -> it.size)
+        .sum();
   }
 
   void release(Entry entry) {
