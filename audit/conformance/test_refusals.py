@@ -167,7 +167,10 @@ class FullDiskTest(RefusalCase):
         for lease in leases:
             self.assertEqual("ended on a short disk", self.read(lease["jobId"])["result"]["output"])
         waiting = {job["id"] for job in self.user.all_jobs() if "result" not in job}
-        self.assertEqual(waiting, {lease["jobId"] for lease in self.take(len(waiting))})
+        while waiting:
+            for lease in self.take(min(20, len(waiting))):
+                waiting.remove(lease["jobId"])
+                self.expect(self.report(lease, "complete", exitCode=0))
 
     def free_and_resume(self) -> None:
         for disk in self.cluster.disks:
