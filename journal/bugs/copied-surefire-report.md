@@ -1,4 +1,4 @@
-# The manual said that a copy of any shipped JUnit report is noticed
+# A copied Surefire report passes a job that ran no test
 
 user-8. Found by a model that tested as a user.
 
@@ -6,9 +6,7 @@ user-8. Found by a model that tested as a user.
 
 **Cause.** A copy is known only by its `timestamp`, which Surefire 3.5.2 does not write.
 
-**Fix.** Only the manual was mended: it gives the true rule, and names Surefire. Such a job still passes. Equal bytes alone [would fail
-sound jobs](copied-report-passes.md).
+**Fix.** **Open.** Only the manual was mended, and no change to the code was tried. Equal bytes alone [would fail sound jobs](copied-report-passes.md).
+Left to try: take the time from the name of Surefire's boot file, where a report's properties have it, or have `submit` refuse an input that holds such reports.
 
-**Cost.** None.
-
-**Test.** None is new. `test_a_report_that_the_job_copies_anew_is_believed` shows the limit.
+**Test.** `CopiedReportsTest.soDoesACopyOfSurefiresWhichHasNoTimestamp`, which is expected to fail. Its report is written by hand.

@@ -15,4 +15,5 @@ and a false pass is the worse fault.
 The third could be told apart. To list Node's suites as cases would change every such report's counts and comparisons. To keep them as hidden passes needs a new field in saves,
 results and `compare`. Neither was built.
 
-**Test.** `EarlierFailuresTest.aSuitePassesThoughItsToolListsWhatFailedOnlyOnFailure`, which is expected to fail.
+**Test.** `ClearingTest.aParentTestOfNodesIsClearedOnceItPassesAsASuite` shows the third (K12), and is expected to fail. The first two are a limit, which
+`anEntryThatIsListedOnlyWhenItFailsIsClearedByNoRun` shows.

@@ -13,6 +13,7 @@ from datetime import datetime, timedelta
 from driver.processes import PROJECT, SQUALL
 
 from clusters import local_cluster
+from known_issues import known_issue
 from squall import JobSpec, SweepOptions
 
 AUTOSCALE = PROJECT / "deploy" / "autoscale.py"
@@ -113,6 +114,24 @@ class AutoscaleTest(unittest.TestCase):
         self.client.cancel(sweep)
         self.until(lambda: not self.size())
         self.assertGreater(self.client.call("/v1/query/fleet", {})["machineHours"], 0)
+
+    @unittest.skipIf(sys.version_info < (3, 11), "Only Python 3.11 reads TOML.")
+    @known_issue("the fallback runs on")
+    def test_a_tear_down_empties_the_other_groups_though_one_cloud_fails(self) -> None:
+        self.start_cluster(servers=1)
+        machine = self.cluster.folder / "sure" / "m1"
+        machine.parent.mkdir()
+        machine.touch()
+        file = self.cluster.folder / "groups.toml"
+        group = '[[group]]\nscript = "cloud.sh"\nslots = 4\nmax_machines = 9\nname = '
+        file.write_text(f'{group}"spot"\n{group}"sure"\nfallback = true\n')
+        # Without its folder, every call for this group fails.
+        self.group.rmdir()
+
+        self.start(f"--groups={file}", "--tear-down").wait()
+
+        self.assertRegex(self.log.read_text(), r"spot \w+` exited with 1")
+        self.assertFalse(machine.exists(), "the fallback runs on")
 
     @unittest.skipIf(sys.version_info < (3, 11), "Only Python 3.11 reads TOML.")
     def test_a_fallback_gives_what_a_deadline_needs_until_spot_returns(self) -> None:

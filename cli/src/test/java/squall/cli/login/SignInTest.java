@@ -210,6 +210,17 @@ class SignInTest {
     assertThat(cluster.squall("token", "list").ok()).doesNotContain("dev:");
   }
 
+  /** See journal/bugs/long-identity-token.md. */
+  @Test
+  @Tag("known-issue")
+  void theRefusalOfATokenThatIsTooLongNamesTheCause() throws Exception {
+    String refusal = post(0, "x".repeat(12_000)).body();
+
+    assertThatThrownBy(
+            () -> assertThat(refusal).as("the refusal").doesNotContain("There is no call"))
+        .hasMessageContaining("the refusal");
+  }
+
   @Test
   void aRevokedLoginDoesNotComeBackByAnEarlierIdentityToken() throws Exception {
     String said = exchange("left", provider.person("left", "devs")).err();

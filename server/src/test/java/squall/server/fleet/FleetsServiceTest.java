@@ -1,6 +1,7 @@
 package squall.server.fleet;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
 import static squall.server.ToyFleet.job;
 import static squall.server.ToyMachine.hello;
@@ -9,6 +10,7 @@ import io.grpc.Status;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import squall.api.Drain;
 import squall.api.ExplainReply;
@@ -216,6 +218,25 @@ class FleetsServiceTest {
     cluster.advance(45_000);
 
     assertThat(cluster.front(0).fleets().tally().losses()).isEqualTo(2);
+  }
+
+  /** See journal/bugs/machine-lost-with-its-server-has-no-name.md. */
+  @Test
+  @Tag("known-issue")
+  void aMachineThatDiesWithItsServerIsNamedToo() {
+    fleet.add(3, 4);
+    fleet.submit(job("q", FOR_EVER_MS), 12);
+    cluster.advance(10_000);
+    cluster.setDeaf(2, true);
+    fleet.machines.get(2).vanish();
+    cluster.advance(60_000);
+
+    var all = TimelineRequest.getDefaultInstance();
+    var samples = cluster.call(cluster.front(0).fleets()::getTimeline, all).getSamplesList();
+    assertThat(samples.stream().mapToInt(Sample::getLosses).sum()).isOne();
+    var named = samples.stream().flatMap(it -> it.getLostMachinesList().stream()).toList();
+    assertThatThrownBy(() -> assertThat(named).as("lost machines").contains("m2"))
+        .hasMessageContaining("lost machines");
   }
 
   @Test

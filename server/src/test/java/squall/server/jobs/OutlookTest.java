@@ -2,19 +2,23 @@ package squall.server.jobs;
 
 import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.server.jobs.Desk.array;
 import static squall.server.jobs.Desk.id;
 import static squall.server.jobs.Desk.job;
 import static squall.server.jobs.Desk.queue;
 
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.ActRequest;
 import squall.api.CompleteRequest;
+import squall.api.GetSweepRequest;
 import squall.api.Lease;
 import squall.api.ListStragglersReply;
 import squall.api.ListStragglersRequest;
@@ -168,6 +172,47 @@ final class OutlookTest {
     keep(leases.subList(0, 1), 300_000);
 
     assertThat(pace(sweep)).isEqualTo(Pace.PACE_ON_TRACK);
+  }
+
+  @Test
+  void theSlotsThatADeadlineNeedsEndASweepInTime() {
+    assertThat(lateByMs(0, _ -> false)).isNegative();
+  }
+
+  @Test
+  void withEnoughSlotsItsRetriesEndInTimeToo() {
+    assertThat(lateByMs(60, index -> index % 3 == 0)).isNegative();
+  }
+
+  /** See journal/bugs/deadline-leaves-no-room-for-retries.md. */
+  @Test
+  @Tag("known-issue")
+  void theSlotsThatADeadlineNeedsAllowForRetries() {
+    long lateMs = lateByMs(0, index -> index % 3 == 0);
+
+    assertThatThrownBy(() -> assertThat(lateMs).as("late by").isNegative())
+        .hasMessageContaining("late by");
+  }
+
+  /** Gives a sweep the slots that it asks for, with a tenth of its time to spare, or more. */
+  private long lateByMs(int leastSlots, IntPredicate fails) {
+    var request = estimated(nCopies(60, "60s"));
+    request.getJobBuilder().setRetries(4);
+    long dueMs = nowMs() + 900_000;
+    String sweep = desk.submit(request);
+    var question =
+        GetSweepRequest.newBuilder().setId(sweep).setDetail(true).setDeadlineMs(dueMs - 90_000);
+    int slots = Math.max(leastSlots, 1);
+    while (true) {
+      Sweep read = desk.call(JobsService::getSweep, question.build());
+      if (read.getQueued() == 0) {
+        return nowMs() - dueMs;
+      }
+      slots = Math.max(slots, read.getOutlook().getSlotsNeeded());
+      List<Lease> wave = desk.lease(slots);
+      keep(wave, wave.isEmpty() ? 0 : 60_000);
+      desk.end(wave, it -> fails.test(it.getIndex()) ? "wrong" : "");
+    }
   }
 
   private SubmitSweepRequest.Builder estimated(List<String> times) {

@@ -2,6 +2,7 @@ package squall.worker.reports;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
 import java.io.IOException;
@@ -15,6 +16,7 @@ import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -373,7 +375,6 @@ class ClearingTest {
       textBlock =
           """
           a.xml=[pytest;-/m/collection failure;] | a.xml=[pytest;+h/a;]
-          a.xml=-test/drive | a.xml=[drive;+test/reads;]
           a.tap=1..1;    ok 1 - a;    not ok 2 - died;not ok 1 - s | a.tap=1..1;    ok 1 - a;ok 1 - s
           """)
   void anEntryThatIsListedOnlyWhenItFailsIsClearedByNoRun(String first, String mended)
@@ -381,6 +382,26 @@ class ClearingTest {
     CaseReport rerun = run(mended, owedBy(first));
 
     assertThat(CaseReports.fails(rerun)).isTrue();
+  }
+
+  /** See journal/bugs/listed-only-on-failure.md. */
+  @Test
+  @Tag("known-issue")
+  void aParentTestOfNodesIsClearedOnceItPassesAsASuite() throws IOException {
+    CaseReport rerun = run("a.xml=[drive;+test/reads;]", owedBy("a.xml=-test/drive"));
+
+    assertThatThrownBy(() -> assertThat(CaseReports.fails(rerun)).as("still fails").isFalse())
+        .hasMessageContaining("still fails");
+  }
+
+  /** See journal/bugs/mended-teardown-still-fails.md. */
+  @Test
+  @Tag("known-issue")
+  void aClassPassesOnceItsTeardownIsMended() throws IOException {
+    CaseReport rerun = run("a.xml=+B/a;+B/b", owedBy("a.xml=+B/a;+B/b;-B/executionError"));
+
+    assertThatThrownBy(() -> assertThat(CaseReports.fails(rerun)).as("still fails").isFalse())
+        .hasMessageContaining("still fails");
   }
 
   private static String draw(Random random, String marks) {

@@ -1,6 +1,7 @@
 package squall.worker.process.outputs;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import java.nio.file.Files;
@@ -9,6 +10,8 @@ import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -44,6 +47,26 @@ class CopiedReportsTest extends Bench {
   @ValueSource(strings = {"cp old new.xml", "mv old new.xml; touch new.xml"})
   void aCopyOfAShippedReportFailsItsJob(String copy) throws Exception {
     assertFailedAsACopy(runWith(DATED, copy));
+  }
+
+  /** See journal/bugs/copied-surefire-report.md. */
+  @Test
+  @Tag("known-issue")
+  void soDoesACopyOfSurefiresWhichHasNoTimestamp() throws Exception {
+    String surefires =
+        """
+        <testsuite version="3.0.2" name="BootTest" time="0.031" tests="1">
+          <properties>
+            <property name="sun.java.command" value="surefirebooter-20240506115958123_3.jar"/>
+          </properties>
+          <testcase name="boot" classname="BootTest" time="0.017"/>
+        </testsuite>
+        """;
+
+    AttemptResult end = runWith(surefires, "cp old TEST-BootTest.xml");
+
+    assertThatThrownBy(() -> assertThat(end.succeeded()).as("passed with no test run").isFalse())
+        .hasMessageContaining("passed with no test run");
   }
 
   @ParameterizedTest
