@@ -20,7 +20,7 @@ enum ChangeKind {
       case FAILED, WAIVED ->
           old.isFailure() && old != Mark.FAILED_UNLISTED ? STILL_FAILING : NEW_FAILURES;
       case FAILED_UNLISTED -> old.isFailure() ? STILL_FAILING : NEW_FAILURES;
-      case FAILED_UNREAD -> NEW_FAILURES;
+      case FAILED_UNREAD, FAILED_LATE -> NEW_FAILURES;
       case FLAKY -> FLAKY;
       case PASSED -> old.isFailure() ? FIXED : old == Mark.ABSENT ? ADDED : null;
       case SKIPPED, SKIPPED_IN_SCOPE ->
@@ -29,7 +29,9 @@ enum ChangeKind {
       case ABSENT -> old.isByCases() ? null : MISSING;
       // If the old job had cases, they are missing in its place.
       case SKIPPED_BY_CASES ->
-          old.isFailure() || old == Mark.PASSED || old == Mark.CANCELLED ? MISSING : null;
+          old.isFailure() || old == Mark.PASSED || old == Mark.CANCELLED || old == Mark.FAILED_LATE
+              ? MISSING
+              : null;
       case PASSED_BY_CASES, RAN_IN_SCOPE -> old.isFailure() ? FIXED : null;
       case FAILED_BY_CASES -> null;
     };

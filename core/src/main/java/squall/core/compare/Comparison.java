@@ -201,10 +201,7 @@ public final class Comparison {
 
   private Change change(Pair pair, Tests.Test test) {
     Job job = test.job();
-    String message =
-        !test.name().isEmpty()
-            ? test.message()
-            : test.mark().isFailure() ? Causes.guess(job.getResult()) : job.getCancelReason();
+    String message = test.name().isEmpty() ? messageOf(job, test.mark()) : test.message();
     return Change.newBuilder()
         .putAllParams(match.values(job))
         .setName(test.name())
@@ -213,6 +210,13 @@ public final class Comparison {
         .setJob(job.getId())
         .setMessage(message)
         .build();
+  }
+
+  private static String messageOf(Job job, Mark mark) {
+    if (mark == Mark.FAILED_LATE) {
+      return job.getLateFailure();
+    }
+    return mark.isFailure() ? Causes.guess(job.getResult()) : job.getCancelReason();
   }
 
   private Tests oldTests(Side side) {

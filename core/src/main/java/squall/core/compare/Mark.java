@@ -25,6 +25,8 @@ public enum Mark {
   FAILED,
   /** A job whose report could not be read to its end. The rest may hold any failure. */
   FAILED_UNREAD,
+  /** A pass that is in doubt. It is always a new failure, and excuses no later one. */
+  FAILED_LATE,
   UNFINISHED;
 
   private static final Mark[] ALL = values();
@@ -47,6 +49,11 @@ public enum Mark {
       case JOB_STATE_CANCELLED -> CANCELLED;
       default -> UNFINISHED;
     };
+  }
+
+  /** Of a job that stands, where {@link #of} goes by its result alone. */
+  static Mark withDoubt(Job job) {
+    return job.getInDoubt() ? FAILED_LATE : of(job);
   }
 
   boolean isFailure() {

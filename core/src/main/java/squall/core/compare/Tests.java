@@ -239,7 +239,7 @@ final class Tests {
 
     private void take(List<Job> jobs) {
       if (!byCase) {
-        jobs.forEach(job -> give(job, THE_JOB, Mark.of(job)));
+        jobs.forEach(job -> give(job, THE_JOB, Mark.withDoubt(job)));
         return;
       }
       List<Run> standing = jobs.stream().map(job -> read(job, false)).toList();
@@ -261,6 +261,10 @@ final class Tests {
       run.addAttemptsTo(latest);
       latest.addStanding(run.job, run.cases.join());
       latest.all().forEach(it -> give(it.job, it.one, it.mark));
+      if (isNew && run.job.getInDoubt()) {
+        give(run.job, THE_JOB, Mark.FAILED_LATE);
+        return;
+      }
       boolean anyFlaky =
           latest.all().stream().anyMatch(it -> it.mark == Mark.FLAKY || it.mark.isFailure());
       Mark mark = Mark.of(run.job);

@@ -68,6 +68,9 @@ final class MarkScan extends Scan {
     if (!batch.succeeded().contains(index)) {
       return batch.failed().contains(index) ? Mark.FAILED : Mark.UNFINISHED;
     }
+    if (batch.inDoubt().contains(index)) {
+      return Mark.FAILED_LATE;
+    }
     return batch.skipped().contains(index)
         ? Mark.SKIPPED
         : share.flaky().contains(index) ? Mark.FLAKY : Mark.PASSED;

@@ -101,6 +101,27 @@ class ComparisonTest {
         .isEqualTo(passes);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "passed, doubted, false",
+    "failed, doubted, false",
+    "doubted, doubted, false",
+    "doubted, failed, false",
+    "doubted, passed, true"
+  })
+  void aPassInDoubtIsAlwaysANewFailureAndExcusesNone(String old, String now, boolean passes) {
+    add("s1", 1, "t", old, old.equals("failed") ? "-a" : "+a");
+    add("s2", 1, "t", now, now.equals("failed") ? "-a" : "+a");
+
+    for (String by : List.of("job", "case", "name")) {
+      request.setCases(by.equals("case")).setByName(by.equals("name"));
+      assertThat(changes(50))
+          .as(by)
+          .filteredOn(it -> it.startsWith("new_failures") || it.startsWith("missing"))
+          .hasSize(passes ? 0 : 1);
+    }
+  }
+
   @Test
   void aRerunClearsOnlyTheCasesThatItPasses() {
     request.setCases(true);
@@ -533,6 +554,7 @@ class ComparisonTest {
     Job.Builder job =
         Job.newBuilder().setId(sweep + ":" + index).setIndex(index).putParams("test", test);
     job.setFlaky(state.equals("flaky")).getResultBuilder().setSkipped(state.equals("skipped"));
+    job.setInDoubt(state.equals("doubted"));
     switch (state) {
       case "failed", "waived" ->
           job.setState(JobState.JOB_STATE_FAILED)
