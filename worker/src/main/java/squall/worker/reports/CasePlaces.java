@@ -32,7 +32,7 @@ final class CasePlaces {
   private static final String DATE =
       "(?:20\\d\\d[-_.]?(?:0[1-9]|1[0-2])[-_.]?[0-3]\\d|[0-3]\\d[-_.][0-3]\\d[-_.]20\\d\\d)";
   private static final String CLOCK =
-      "(?:[01]\\d|2[0-3])%1$s[0-5]\\d(?:%1$s[0-5]\\d(?:\\.?\\d{3,9})?)?";
+      "(?:[01]\\d|2[0-3])%1$s[0-5]\\d(?:%1$s[0-5]\\d(?:\\.?\\d{3,9}|[-_,]\\d{3,9}(?=Z))?)?";
 
   /** A UUID, a date, a time of day or a Unix time. Any other number may be a board's. */
   private static final Pattern TIMES =

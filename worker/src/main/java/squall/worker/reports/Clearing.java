@@ -10,8 +10,10 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -42,6 +44,7 @@ final class Clearing {
   private final Reading reading;
   private final List<Found> cases;
   private final Set<String> reports;
+  private final Map<CasePlaces.Report, CasePlaces.Report> oldNames = new HashMap<>();
   private final LaterCases byId = new LaterCases();
   private final ListMultimap<String, Integer> byName = ArrayListMultimap.create();
   private final Scopes scopes;
@@ -57,9 +60,7 @@ final class Clearing {
     cases = reading.cases;
     reports = new HashSet<>(reading.namesOfReports());
     for (CasePlaces.Report report : reading.reports.keySet()) {
-      reports.add(
-          CasePlaces.oldNameOfReport(
-              report.path(), lease.getJobId(), CasePlaces.DIGITS_THAT_CHANGE));
+      reports.add(underOldName(report).name());
     }
     Set<String> stems = new HashSet<>();
     Set<String> wanted = new HashSet<>();
@@ -192,7 +193,7 @@ final class Clearing {
     for (int member : scopes.in(scope.get())) {
       Found found = cases.get(member);
       if (is(member, CASE_STATE_SKIPPED)
-          && !known.remove(found.hash())
+          && !known.remove(hashIn(known, found))
           && (found.name().equals(stem) || (forbidsAll && !maySkip(found)))) {
         forbidden.add(member);
       }
@@ -255,10 +256,13 @@ final class Clearing {
       Found found = cases.get(member);
       if (found.is(CASE_STATE_PASSED)) {
         passes++;
-        fresh += unrepeated.remove(found.hash()) ? 0 : 1;
+        fresh += unrepeated.remove(hashIn(unrepeated, found)) ? 0 : 1;
       } else if (found.is(CASE_STATE_SKIPPED) && maySkip(found)) {
         // It may be all that was left to run.
-        fresh += skippedBefore.remove(found.hash()) || unrepeated.contains(found.hash()) ? 0 : 1;
+        boolean isKnown =
+            skippedBefore.remove(hashIn(skippedBefore, found))
+                || unrepeated.contains(hashIn(unrepeated, found));
+        fresh += isKnown ? 0 : 1;
       }
     }
     boolean beganAnew = unrepeated.isEmpty() && owed.getPassedCount() > 0;
@@ -281,6 +285,25 @@ final class Clearing {
         && (owed.getPathHash() == 0
             || path.isEmpty()
             || owed.getPathHash() == CasePlaces.hash(path));
+  }
+
+  /** Lists that earlier releases stored have a case under its report's old name. */
+  private int hashIn(Multiset<Integer> stored, Found found) {
+    int hash = found.hash();
+    return stored.contains(hash)
+        ? hash
+        : new Found(found.one(), found.name(), underOldName(found.report()), found.origin()).hash();
+  }
+
+  private CasePlaces.Report underOldName(CasePlaces.Report report) {
+    return oldNames.computeIfAbsent(
+        report,
+        it ->
+            new CasePlaces.Report(
+                it.source(),
+                it.path(),
+                CasePlaces.oldNameOfReport(
+                    it.path(), lease.getJobId(), CasePlaces.DIGITS_THAT_CHANGE)));
   }
 
   private boolean maySkip(Found found) {
