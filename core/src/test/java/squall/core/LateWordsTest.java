@@ -1,6 +1,7 @@
 package squall.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.api.JobState.JOB_STATE_FAILED;
 import static squall.api.JobState.JOB_STATE_QUEUED;
 import static squall.api.JobState.JOB_STATE_SUCCEEDED;
@@ -9,6 +10,7 @@ import static squall.api.OwedCase.Standing.STANDING_UNSPECIFIED;
 import static squall.core.TestPartition.spec;
 
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -25,6 +27,7 @@ import squall.api.OwedCase;
 import squall.api.OwedCase.Standing;
 import squall.api.OwedCases;
 import squall.api.Verb;
+import squall.core.proto.Act;
 import squall.core.proto.SweepDefinition;
 import squall.core.proto.Verdict;
 
@@ -180,6 +183,38 @@ class LateWordsTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"+crc, true", "+adc ~crc, false"})
+  void andAnOlderRunThatPassedAfterThatRerun(String did, boolean stands) {
+    var sweep = SweepDefinition.newBuilder().setIndexes("1");
+    first = partition.submit(TestPartition.sweep(suite, sweep));
+    partition.act(first, Act.newBuilder().setVerb(Verb.VERB_HOLD));
+    Lease lost = lost();
+    pass(partition.lease(), "+adc ~crc");
+    partition.act(first, Act.newBuilder().setVerb(Verb.VERB_RELEASE));
+    Lease older = partition.lease();
+    passUnwarned(older, did);
+    assertThat(job(older).getResult().getFailedAfterList()).hasSize(1);
+
+    owe(lost, shown("crc"));
+
+    assertThat(job(lost).getInDoubt()).isTrue();
+    assertThat(job(older).getInDoubt()).isEqualTo(!stands);
+  }
+
+  /** A worker of f2ec0117 does not say which pass would clear a failure. */
+  @Test
+  @Tag("known-issue")
+  void aPassOfThatCaseStandsThoughAnEarlierWorkerTellsOfItsFailure() {
+    Lease lost = lost();
+    pass(partition.lease(), "+crc");
+
+    owe(lost, shown("crc").clearClearedBy());
+
+    assertThatThrownBy(() -> assertThat(job(lost).getInDoubt()).as("in doubt").isFalse())
+        .hasMessageContaining("in doubt");
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {0, SKIP})
   void aFailedCommandIsAnsweredByAPassButNotByASkip(int exitCode) {
     suite.clearReports();
@@ -241,6 +276,10 @@ class LateWordsTest {
   /** Takes cases with a mark of + for a pass, or ~ for a skip. */
   private void pass(Lease lease, String cases) {
     assertThat(lease.getOwed().getWordMayCome()).isTrue();
+    passUnwarned(lease, cases);
+  }
+
+  private void passUnwarned(Lease lease, String cases) {
     Verdict.Builder pass = verdict(lease, 0);
     var report = pass.getStoredBuilder().getReportBuilder();
     CaseTrail.Part.Builder part = report.getTrailBuilder().addPartsBuilder();

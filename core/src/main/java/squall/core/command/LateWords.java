@@ -150,8 +150,9 @@ final class LateWords {
   private void holdRerunsTo(Batch run, int index, List<OwedCase> late) {
     String id = new JobId(run.id, index).toString();
     List<OwedCase> ofRun = late.stream().map(it -> it.toBuilder().setRun(id).build()).toList();
-    for (Batch rerun : Owed.sameTests(view, run, index, view.endedAt(run, index))) {
-      if (rerun.id > run.id
+    List<Batch> runs = Owed.sameTests(view, run, index, view.endedAt(run, index));
+    for (Batch rerun : runs) {
+      if (mayStandOver(rerun, run, index, runs)
           && rerun.succeeded().contains(index)
           && !rerun.skipped().contains(index)) {
         CaseReport pass = report(rerun, requireNonNull(records.find(rerun.id, index)));
@@ -160,6 +161,14 @@ final class LateWords {
         }
       }
     }
+  }
+
+  /** An older run does if it ended after this one, or after a newer one. */
+  private static boolean mayStandOver(Batch other, Batch run, int index, List<Batch> runs) {
+    return other.id > run.id
+        || (other.id < run.id
+            && !other.failedAfter().isEmpty()
+            && runs.stream().anyMatch(it -> it.id >= run.id && Owed.failedAfter(other, it, index)));
   }
 
   /** Whether the job must run again, so that a worker holds it to the whole list. */

@@ -223,7 +223,8 @@ public final class Owed {
     return one.id < other.id ? failedAfter(one, other, index) : !failedAfter(other, one, index);
   }
 
-  private static boolean failedAfter(Batch older, Batch newer, int index) {
+  /** Whether the older run passed or failed after the newer had its result. */
+  public static boolean failedAfter(Batch older, Batch newer, int index) {
     RoaringBitmap jobs = older.failedAfter().get(BatchIds.sweepText(newer.id));
     return jobs != null && jobs.contains(index);
   }
