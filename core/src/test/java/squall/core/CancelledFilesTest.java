@@ -1,9 +1,11 @@
 package squall.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.core.TestPartition.spec;
 
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import squall.api.KeepLog;
 import squall.api.Lease;
@@ -12,8 +14,11 @@ import squall.api.Verb;
 import squall.core.model.JobId;
 import squall.core.model.ObjectName;
 import squall.core.proto.Act;
+import squall.core.proto.ActOnBatch;
 import squall.core.proto.Commands;
+import squall.core.proto.ExportedPart;
 import squall.core.proto.ObjectsQuery;
+import squall.core.proto.Order;
 import squall.core.proto.Query;
 import squall.core.proto.Verdict;
 
@@ -62,6 +67,20 @@ class CancelledFilesTest {
 
     assertThat(partition.job(job).hasLeftAtCancel()).isFalse();
     assertThat(isNeeded(log)).isFalse();
+  }
+
+  @Test
+  @Tag("known-issue")
+  void anExportFromBeforeTheyCameDeletesNothing() {
+    ActOnBatch.Builder delete = ActOnBatch.newBuilder().setBatch(job.batch());
+    delete.setExported(ExportedPart.getDefaultInstance()).getActBuilder().setVerb(Verb.VERB_DELETE);
+    name(log, partition.secret);
+    assertThat(isNeeded(log)).isTrue();
+
+    var _ = partition.order(Order.newBuilder().setActOnBatch(delete));
+
+    assertThatThrownBy(() -> assertThat(isNeeded(log)).as("the log is kept").isTrue())
+        .hasMessageContaining("the log is kept");
   }
 
   private String logOf(int epoch) {

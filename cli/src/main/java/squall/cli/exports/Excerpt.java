@@ -161,8 +161,12 @@ final class Excerpt implements ExportFile.Visitor {
   /** What the file lacks of the sweeps that were asked about, though its selector takes it. */
   Optional<String> gap() {
     for (String sweep : jobsBySweep.elementSet()) {
-      if (!sweeps.containsKey(sweep)) {
+      Sweep line = sweeps.get(sweep);
+      if (line == null) {
         return Optional.of("it has jobs of " + sweep + ", but not that sweep");
+      }
+      if (marksSkipsOnlyBySweep && line.getSkippedFailure() && line.getSkipped() == 0) {
+        return Optional.of("an older command left out which pass of " + sweep + " is in doubt");
       }
     }
     if (Selectors.isNarrowed(exported) || Selectors.isOneJob(exported)) {

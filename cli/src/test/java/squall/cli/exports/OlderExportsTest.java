@@ -76,6 +76,20 @@ class OlderExportsTest {
   }
 
   @Test
+  void aFileThatLeftOutWhichPassIsInDoubtIsRefused() throws IOException {
+    String export =
+        """
+        {"export":{"format":3,"apiLevel":4,"id":"s4qo"}}
+        {"sweep":{"id":"s4qo","total":1,"succeeded":1,"skippedFailure":true}}
+        {"job":{"id":"s4qo:1","index":1,"state":"JOB_STATE_SUCCEEDED","result":{}}}
+        {"end":{"jobs":1}}
+        """;
+
+    assertThatThrownBy(() -> gate(export)).hasMessageContaining("which pass of s4qo is in doubt");
+    assertThat(gate(export.replace(",\"skippedFailure\":true", "")).getSucceeded()).isOne();
+  }
+
+  @Test
   void aSkipThatIsInDoubtStandsOverAnEarlierPass() throws IOException {
     String export =
         """

@@ -1,12 +1,14 @@
 package squall.server.jobs;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.server.jobs.Desk.array;
 import static squall.server.jobs.Desk.assertRefused;
 import static squall.server.jobs.Desk.id;
 import static squall.server.jobs.Desk.job;
 
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -71,6 +73,18 @@ class InDoubtTest {
     assertThat(desk.act(delete.setExported(export.setInDoubt(1)))).isOne();
     assertThat(isFollowed(desk.submit(job("other").setQueue("q")))).isTrue();
     assertThat(passes(Desk.queue("q"))).isTrue();
+  }
+
+  /** The command of f2ec0117 is answered, and lacks the fields that tell of the doubt. */
+  @Test
+  @Tag("known-issue")
+  void norDoesAnEarlierCommandPassIt() {
+    String id = desk.submit(test);
+    tellOfFailure(skipAfterALoss());
+    var seen = JobCounts.of(desk.get(id).toBuilder().clearInDoubt().clearSkippedFailure().build());
+
+    assertThatThrownBy(() -> assertThat(JobCounts.allSucceeded(seen)).as("it passes").isFalse())
+        .hasMessageContaining("it passes");
   }
 
   private Lease skipAfterALoss() {
