@@ -27,7 +27,11 @@ Healthy leases lost in three runs each, on quiet hosts of 32 cores, with two or 
 
 **Tests.** `LateRenewalsTest`: `aDeadServersWorkersKeepTheirLeasesThoughTheyWaitForOverALease` and `aVanishedMachinesJobIsRequeuedInTimeThoughWorkersWaitForEver`. Only the rig shows what the loops gain.
 
-**Still open.** A worker that waits past its lease and the grace loses its jobs: `aDeadServersWorkersKeepTheirLeasesWhileTheyWaitForHandshakes` is expected to fail.
+**Still open.** A worker that waits past its lease and the grace loses its jobs: `andThoughTheyWaitForAMinute` is expected to fail.
 
-**Why no rule closes it.** Before its handshake, nothing shows which leases a connection holds. So to a partition, a worker that has waited for a minute and a machine that vanished a minute ago are the same, and promise 5 requeues the second's jobs. A slow enough server makes the line as long as you like.
+**Why no rule of expiry closes it.** Before its handshake, nothing shows which leases a connection holds. So to a partition, a worker that has waited for a minute and a machine that vanished a minute ago are the same, and promise 5 requeues the second's jobs. A slow enough server makes the line as long as you like.
 Nor is there room for a longer grace: [a requeue's worst case](../../docs/architecture.md#one-expiry) already takes 57 s of the 60. The loss costs work, and no verdict but that of an `--at-most-once` job.
+
+**Left to try.** `docs/limits.md` called a wait of a minute a limit, and a model that reviewed the page showed that it is none.
+A worker in a server's line has a socket there, and a vanished machine opens none. It could use a second connection that is opened
+beforehand, or a renewal that is signed with the lease's secret and needs no handshake. Neither was built, for lack of time.

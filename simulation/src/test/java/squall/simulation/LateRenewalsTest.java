@@ -7,6 +7,7 @@ import static squall.simulation.Lab.PROMISED_MS;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -53,10 +54,11 @@ final class LateRenewalsTest {
     assertThat(leasesLostAtAServersDeath(800)).isZero();
   }
 
-  /** Until it is in, it looks like one that has vanished. All would be in after about a minute. */
+  /** All would be in after about a minute. See journal/bugs/workers-wait-to-get-in.md. */
   @Test
-  void aWorkerThatWaitsForAHandshakeForAMinuteLosesItsLease() {
-    assertThatThrownBy(() -> leasesLostAtAServersDeath(1_200))
+  @Tag("known-issue")
+  void andThoughTheyWaitForAMinute() {
+    assertThatThrownBy(() -> assertThat(leasesLostAtAServersDeath(1_200)).isZero())
         .hasMessageContainingAll("LEASE_LASTS", "A healthy machine lost one");
   }
 

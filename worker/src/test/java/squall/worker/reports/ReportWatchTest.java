@@ -392,13 +392,30 @@ class ReportWatchTest {
     "not ok crc;, 1..0 # SKIP;, false",
     "Bail out! Killed;, ok crc # SKIP;ok adc;, true"
   })
-  void aFailureAfterASignalOnlyForbidsASkip(String before, String after, boolean passes)
+  void aFailureAfterASignalForbidsASkip(String before, String after, boolean passes)
       throws IOException {
     write("a.tap", before.replace(';', '\n'));
     list.add(watch.read(files(), dir, dir, 0));
     resume();
 
     assertThat(end("a.tap", after.replace(';', '\n')).isEmpty()).isEqualTo(passes);
+  }
+
+  /**
+   * An earlier attempt shows that it is a real case. See journal/bugs/failure-after-a-signal.md.
+   */
+  @Test
+  @Tag("known-issue")
+  void aRealCaseThatFailsAfterASignalMayNotBeLeftOut() throws IOException {
+    handBack("ok - crc\n");
+    write("a.tap", "not ok - crc\n");
+    list.add(watch.read(files(), dir, dir, 0));
+    resume();
+
+    List<String> failures = end("a.tap", "ok - adc\n");
+
+    assertThatThrownBy(() -> assertThat(failures).as("its failures").containsExactly("crc"))
+        .hasMessageContaining("its failures");
   }
 
   @ParameterizedTest
