@@ -207,6 +207,7 @@ final class OwedInAnyOrderTest {
       final List<OwedCase> sent = new ArrayList<>();
       final int wordsBefore = wordsHeard;
       long sequence;
+      boolean isLost;
 
       Attempt(Lease lease) throws IOException {
         this.lease = lease;
@@ -278,6 +279,7 @@ final class OwedInAnyOrderTest {
       void stall() throws IOException {
         story.add("stall");
         lab.sim.await("the lease's end", () -> !lab.isLive(lease));
+        isLost = true;
         String next = CASES.get(all().size());
         if (!(hasStandingSkip && next.equals(ALWAYS_SKIPPED)) && chance(70)) {
           story.add("FAIL " + next);
@@ -366,8 +368,12 @@ final class OwedInAnyOrderTest {
         request.getOwedBuilder().addAllCases(chance(30) ? sent : List.of());
         sent.addAll(fresh);
         if (request.getOwed().getCasesCount() > 0) {
-          // Late word is refused, though it counts.
-          var _ = lab.sim.<Done>ask((front, caller) -> front.leases().owe(request.build(), caller));
+          Wire.Call<Done> call = (front, caller) -> front.leases().owe(request.build(), caller);
+          if (isLost) {
+            var _ = lab.sim.ask(call); // Late word is refused, though it counts.
+          } else {
+            send(call);
+          }
         }
       }
 
@@ -396,9 +402,18 @@ final class OwedInAnyOrderTest {
         if (exitCode == 0 && CaseReports.fails(cases.report())) {
           result.setOutcome(Outcome.OUTCOME_FAILED).setExitCode(-1);
         }
-        var _ =
+        var answer =
             lab.sim.<Done>ask((front, caller) -> front.leases().complete(result.build(), caller));
+        if (result.getExitCode() != 0 || !hadVoidPass(lab.job(lease.getJobId()))) {
+          var _ = answer.value();
+        }
         check(exitCode == 0 && own.stream().noneMatch(it -> it.did == Did.FAIL));
+      }
+
+      /** For an attempt that has just sent its result. */
+      boolean hadVoidPass(Job job) {
+        var last = job.getAttemptsList().getLast();
+        return last.getEpoch() == lease.getEpoch() && last.getOutcome() == Outcome.OUTCOME_RELEASED;
       }
 
       void check(boolean looksSound) {
@@ -424,7 +439,7 @@ final class OwedInAnyOrderTest {
                           .noneMatch(it -> it.getOutcome() == Outcome.OUTCOME_FAILED))
               .as("flaky with no failure after %s", story)
               .isFalse();
-        } else if (job.getAttemptsList().getLast().getOutcome() == Outcome.OUTCOME_RELEASED) {
+        } else if (hadVoidPass(job)) {
           assertThat(wordsHeard).as("a void pass after %s", story).isGreaterThan(wordsBefore);
         } else {
           assertThat(mayPass && passesAny && !hasDoubtfulSkip)
