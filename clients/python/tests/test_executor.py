@@ -16,6 +16,7 @@ from typing import Any
 from unittest import mock
 
 from clusters import Cluster, local_cluster
+from known_issues import known_issue
 from squall import Executor, JobError, Page, Selection, UnavailableError, executor
 
 SCRIPT = """
@@ -278,7 +279,7 @@ sys.path.insert(0, str(HERE))
 def seen():
     import suite
     folder = pathlib.Path(suite.__file__).parent
-    vectors = [it.read_text() for it in folder.glob("vectors/*.json")]
+    vectors = [it.read_text() for it in folder.glob("vectors/c\\udcf6ld-é.*")]
     beside = [it.name for it in HERE.glob("*.csv")]
     return vectors, beside, subprocess.call(folder / "tool"), (folder / ".env").exists()
 
@@ -286,7 +287,7 @@ if __name__ == "__main__":
     (HERE / "suite/vectors").mkdir(parents=True)
     for name in "suite/__init__.py", "suite/.env", "boards.csv":
         (HERE / name).touch()
-    (HERE / "suite/vectors/cold.json").write_text("broken")
+    (HERE / "suite/vectors/c\\udcf6ld-é.json").write_text("broken")
     (HERE / "suite/vectors/loop").symlink_to("..")
     (HERE / "suite/tool").write_text("#!/bin/sh\\nexit 4")
     (HERE / "suite/tool").chmod(0o755)
@@ -418,6 +419,12 @@ class ExecutorTest(unittest.TestCase):
     def test_a_call_finds_the_files_beside_its_code(self) -> None:
         done = self.run_script(READS_DATA, "10")
         self.assertEqual("(['broken'], ['boards.csv'], 4, False)\n", done.stdout, done.stderr)
+
+    @known_issue("beside the package")
+    def test_a_call_finds_the_files_beside_its_package(self) -> None:
+        done = self.run_script(READS_DATA.replace("HERE.glob", "folder.parent.glob"), "10")
+        self.assertEqual(0, done.returncode, done.stderr)
+        self.assertIn("boards.csv", done.stdout, "it is beside the package")
 
     def test_a_package_with_too_much_data_is_refused_by_its_largest_files(self) -> None:
         done = self.run_script(READS_DATA, "2000000")

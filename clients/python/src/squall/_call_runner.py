@@ -63,6 +63,7 @@ def _unpack(archive: zipfile.ZipFile, homes: dict[str, str]) -> None:
     """No glob looks into an archive. It goes beside the job's folder, where outputs are sought."""
     folder = os.path.join(os.path.dirname(os.environ["SQUALL_RESULT"]), "squall-code")
     for entry in archive.infolist():
+        entry.filename = os.fsdecode(entry.filename.encode("latin-1"))
         os.chmod(archive.extract(entry, folder), entry.external_attr >> 16)
     sys.path[sys.path.index(sys.argv[0])] = folder
     sys.meta_path.insert(sys.meta_path.index(PathFinder), _ShippedFinder(folder, homes))

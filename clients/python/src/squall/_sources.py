@@ -206,11 +206,13 @@ def _zipped(contents: dict[str, _Entry]) -> bytes:
     archive = io.BytesIO()
     with zipfile.ZipFile(archive, "w") as files:
         for name, entry in sorted(contents.items()):
-            header = zipfile.ZipInfo(name)
+            # A file's name is any bytes, but a zip's is text.
+            header = zipfile.ZipInfo(os.fsencode(name).decode("latin-1"))
             header.external_attr = (0o755 if entry.is_executable else 0o644) << 16
             files.writestr(header, entry.data, zipfile.ZIP_DEFLATED)
     if archive.tell() > _MOST_ZIPPED_BYTES:
-        raise _too_large({it.filename: it.compress_size for it in files.infolist()})
+        sizes = (it.compress_size for it in files.infolist())
+        raise _too_large(dict(zip(sorted(contents), sizes, strict=True)))
     return archive.getvalue()
 
 
