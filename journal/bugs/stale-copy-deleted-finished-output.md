@@ -6,10 +6,10 @@ Found by a model that tested the callers (callers-1).
 
 **Cause.** A lost lease's processes were stopped like any others, with TERM and 5 s to clean up. What they cleaned up was by then another attempt's.
 
-**Fix.** They are all stopped and then killed, with no TERM. So is a cancelled job if its worker has had no renewal confirmed for a lease, since the
-user may have run the work again. A container's client still gets TERM: killed, it would leave its container to run to its end.
+**Fix.** Once a later attempt has taken its place, they are all stopped and then killed, with no TERM. A container's client still gets TERM: killed, it would leave its
+container to run to its end. The first fix did so for every lost lease, which [caused a false pass](killed-copy-left-half-a-target.md).
 
-**Test.** `ReportingTest.onlyACopyThatIsStoppedInTimeMayCleanUp`, `OrphansTest.withNoGraceOnlyAContainersClientGetsTerm`.
+**Test.** `ReportingTest.aCopyMayCleanUpUnlessAnotherMachineHasTakenItsPlace`, `OrphansTest.withNoGraceOnlyAContainersClientGetsTerm`.
 
-**Cost.** Such a job's traps do not run, so a board that it must release needs `--finally`. A job that is cancelled just as a long outage ends gets
-no grace either. A program inside a job's own container still gets TERM, and may clean up.
+**Cost.** Such a job's traps do not run, so a board that it must release needs `--finally`. A program inside a job's own container still gets TERM, and may clean up.
+[So does a copy whose worker has not heard](cut-off-copy-deletes-finished-output.md).

@@ -231,6 +231,9 @@ public final class Partition {
         if (leases.whyStale(batch, index) == Ruling.RULING_CANCELLED) {
           replies.addCancelled(i);
         }
+        if (leases.isSuperseded(batch, index, renewals.epoch(i))) {
+          replies.putSuperseded(i, true);
+        }
       }
     }
   }

@@ -49,6 +49,30 @@ final class FencingTest {
     assertThat(lab.job(stale.getJobId())).isEqualTo(record);
   }
 
+  @Test
+  void aLostLeaseIsSupersededOnlyOnceAnotherWorkerHasItsJob() {
+    Lab lab = new Lab(1);
+    SimWorker sleeper = lab.busyWorkers(1, 1).getFirst();
+    Lease stale = sleeper.started().getFirst();
+    sleeper.pause(2 * LEASE_MS);
+    lab.sim.await("a requeue", () -> !lab.isLive(stale));
+    assertThat(isSuperseded(lab, stale)).isFalse();
+
+    Lease second = lab.lease(1).getFirst();
+    assertThat(isSuperseded(lab, stale)).isTrue();
+    assertThat(lab.code(Lab.release(second))).isEqualTo(OK);
+    assertThat(isSuperseded(lab, stale)).isTrue();
+
+    Lease third = lab.lease(1).getFirst();
+    assertThat(isSuperseded(lab, second)).as("the same worker has it").isFalse();
+    assertThat(lab.code(Lab.complete(third, 0))).isEqualTo(OK);
+    assertThat(isSuperseded(lab, stale)).isTrue();
+  }
+
+  private static boolean isSuperseded(Lab lab, Lease lease) {
+    return lab.sim.ask(Lab.renew(lease)).value().getLost(0).getSuperseded();
+  }
+
   /** Each millisecond around the expiry gets one job's result, and one request for a new lease. */
   @Test
   void ofAResultAndAnExpiryAtTheSameInstantExactlyOneWins() {

@@ -93,8 +93,8 @@ public interface Runner {
     void stop(Outcome reason);
 
     /**
-     * Other work may have taken the job's place, so the stop that follows gives it no chance to
-     * clean up: it would remove what that work has made.
+     * A later attempt has taken this one's place, so the stop that follows gives it no chance to
+     * clean up: it would remove what that attempt has made.
      */
     default void withholdGrace() {}
 

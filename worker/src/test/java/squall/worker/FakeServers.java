@@ -298,7 +298,10 @@ public final class FakeServers {
         if (job.isHeldWith(lease.getEpoch())) {
           job.expiresAtMs = time.nowMs() + leaseMs;
         } else {
-          answer.addLost(lease.toBuilder().setCancelled(job.state == JobState.JOB_STATE_CANCELLED));
+          answer.addLost(
+              lease.toBuilder()
+                  .setCancelled(job.state == JobState.JOB_STATE_CANCELLED)
+                  .setSuperseded(job.epoch > lease.getEpoch()));
         }
       }
       return answer.build();

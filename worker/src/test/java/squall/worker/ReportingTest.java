@@ -1,6 +1,7 @@
 package squall.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.api.JobState.JOB_STATE_CANCELLED;
 import static squall.api.JobState.JOB_STATE_SUCCEEDED;
 import static squall.api.Outcome.OUTCOME_CANCELLED;
@@ -10,7 +11,9 @@ import static squall.api.Outcome.OUTCOME_LOST;
 import static squall.api.Outcome.OUTCOME_SETUP_FAILED;
 import static squall.api.Outcome.OUTCOME_SUCCEEDED;
 
+import java.util.Arrays;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import squall.api.ServerMessage;
 import squall.api.Tail;
@@ -152,19 +155,43 @@ class ReportingTest {
   }
 
   @Test
-  void onlyACopyThatIsStoppedInTimeMayCleanUp() {
-    List<FakeJob> jobs = cluster.sweep(3, HOUR);
+  void aCopyMayCleanUpUnlessAnotherMachineHasTakenItsPlace() {
+    List<FakeJob> jobs = cluster.sweep(4, HOUR);
     time.advance(60_000);
     jobs.get(0).state = JOB_STATE_CANCELLED;
     time.advance(15_000);
 
     machine.process.pauseFor(40_000);
     jobs.get(1).state = JOB_STATE_CANCELLED;
-    time.advance(60_000);
+    time.advance(35_000);
+    var _ = jobs.get(3).grant("another", cluster.leaseMs);
+    time.advance(25_000);
 
-    assertThat(machine.copies.subList(0, 3))
+    assertThat(machine.copies.subList(0, 4))
         .map(copy -> copy.stoppedFor + " " + copy.hasGrace)
-        .containsExactly("OUTCOME_CANCELLED true", "OUTCOME_CANCELLED false", "OUTCOME_LOST false");
+        .containsExactly(
+            "OUTCOME_CANCELLED true",
+            "OUTCOME_CANCELLED true",
+            "OUTCOME_LOST true",
+            "OUTCOME_LOST false");
+  }
+
+  /** See journal/bugs/cut-off-copy-deletes-finished-output.md. */
+  @Test
+  @Tag("known-issue")
+  void norMayOneWhoseWorkerIsCutOffAndShutDown() {
+    FakeJob job = cluster.submit(HOUR);
+    time.advance(1_000);
+    Arrays.fill(cluster.health, FakeServers.Health.CUT_FROM_PEERS);
+    time.advance(40_000);
+    var _ = job.grant("another", cluster.leaseMs);
+    machine.worker.shutDown();
+    time.advance(20_000);
+
+    var copy = machine.copies.getFirst();
+    assertThat(copy.stoppedFor).isNotNull();
+    assertThatThrownBy(() -> assertThat(copy.hasGrace).as("its grace").isFalse())
+        .hasMessageContaining("its grace");
   }
 
   @Test
@@ -175,7 +202,9 @@ class ReportingTest {
 
     machine.session().grant(job);
     time.advance(1_000);
-    assertThat(machine.copies).singleElement().matches(copy -> copy.stoppedFor == OUTCOME_LOST);
+    assertThat(machine.copies)
+        .singleElement()
+        .matches(copy -> copy.stoppedFor == OUTCOME_LOST && copy.hasGrace);
     time.advance(70_000);
     assertThat(machine.copies).map(copy -> copy.lease.getEpoch()).containsExactly(1, 2);
     assertThat(job.outcomes()).containsExactly(OUTCOME_SUCCEEDED);

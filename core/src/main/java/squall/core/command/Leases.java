@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
+import squall.api.Attempt;
 import squall.core.model.FlatCheckpoints;
 import squall.core.proto.Ended;
 import squall.core.proto.Finish;
@@ -233,7 +234,35 @@ public final class Leases {
     return batch.cancelReason(index) == null ? Ruling.RULING_STALE : Ruling.RULING_CANCELLED;
   }
 
-  /** Likewise, but the winner may repeat its result: our first answer may have been lost. */
+  /**
+   * Whether a later attempt may have made files that a stale copy would take for its own. One on
+   * the copy's worker has not, since it waits for that copy to end. It only reads, as above.
+   */
+  public boolean isSuperseded(long batch, int index, int epoch) {
+    Started job = batches.started(batch, index);
+    if (job == null) {
+      Ended record =
+          whyStale(batch, index) == Ruling.RULING_NO_SUCH_JOB ? null : records.find(batch, index);
+      return record != null && Integer.compareUnsigned(record.getEpoch(), epoch) > 0;
+    }
+    if (Integer.compareUnsigned(job.epoch(), epoch) <= 0) {
+      return false;
+    }
+    String holder = null;
+    for (Attempt attempt : transitions.earlierAttempts(job)) {
+      if (attempt.getEpoch() == epoch) {
+        holder = attempt.getWorker();
+      } else if (attempt.getEpoch() > epoch && !attempt.getWorker().equals(holder)) {
+        return true;
+      }
+    }
+    return job.isRunning() && !job.worker().equals(holder);
+  }
+
+  /**
+   * As {@link #whyStale(long, int)}, but the winner may repeat its result: our first answer may
+   * have been lost.
+   */
   public Ruling whyStale(Finish finish) {
     Ruling why = whyStale(finish.getBatch(), finish.getIndex());
     if (why != Ruling.RULING_STALE || !finish.hasCompleted()) {

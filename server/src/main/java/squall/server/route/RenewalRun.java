@@ -82,7 +82,8 @@ final class RenewalRun extends CommandGroup {
           cancelled < replies.getCancelledCount() && replies.getCancelled(cancelled) == at;
       cancelled += isCancelled ? 1 : 0;
       if (at >= from && at < from + count()) {
-        listeners.get(at - from).lost(describe(at - from).setCancelled(isCancelled).build());
+        LeaseRef.Builder lost = describe(at - from).setCancelled(isCancelled);
+        listeners.get(at - from).lost(lost.setSuperseded(replies.containsSuperseded(at)).build());
       }
     }
     for (int i = 0; i < count() && replies.getPrioritiesCount() > 0; i++) {

@@ -43,12 +43,6 @@ public final class Renewals {
   /** The cluster's time less the scheduler's. It holds at any server, so it outlasts a stream. */
   private OptionalLong timeLeadMs = OptionalLong.empty();
 
-  /** When the last renewal that any stream confirmed was sent. */
-  private long inTouchAsOfMs;
-
-  /** How old that was when the last answer came. */
-  private long lastSilenceMs;
-
   private int unconfirmed;
   private boolean due;
 
@@ -56,7 +50,6 @@ public final class Renewals {
     this.scheduler = scheduler;
     this.connection = connection;
     this.onDue = onDue;
-    inTouchAsOfMs = scheduler.nowMs();
     beat = new Alarm(scheduler, this::onBeat);
     overdue = new Alarm(scheduler, this::onOverdue);
   }
@@ -143,16 +136,10 @@ public final class Renewals {
     return scheduler.nowMs() - freshAsOfMs;
   }
 
-  /** Whether news that comes now may be over a lease old. */
-  public boolean wasOutOfTouch() {
-    return Math.max(lastSilenceMs, scheduler.nowMs() - inTouchAsOfMs) > connection.leaseMs();
-  }
-
   public void onAnswer(RenewalAnswer answer) {
     if (answer.getId() == SPARE_ID) {
       return;
     }
-    lastSilenceMs = scheduler.nowMs() - inTouchAsOfMs;
     while (!unanswered.isEmpty() && unanswered.getFirst().id() <= answer.getId()) {
       freshAsOfMs = unanswered.removeFirst().atMs();
       if (greatestDelayMs() > connection.patienceMs() / 2) {
@@ -171,7 +158,6 @@ public final class Renewals {
     } else {
       unconfirmed = 0;
       confirmedMs = scheduler.nowMs();
-      inTouchAsOfMs = freshAsOfMs;
       connection.onServedWell();
     }
   }

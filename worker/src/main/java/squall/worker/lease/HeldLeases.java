@@ -215,6 +215,9 @@ public final class HeldLeases {
     }
     byJob.put(held.jobId(), held);
     if (old != null) {
+      if (ranElsewhereSince(old, lease)) {
+        old.withholdGrace();
+      }
       replace(old, held);
     }
     if (lease.hasProvisional()) {
@@ -230,6 +233,11 @@ public final class HeldLeases {
     } else {
       waiting.add(held);
     }
+  }
+
+  private boolean ranElsewhereSince(HeldLease old, Lease lease) {
+    return lease.getAttemptsList().stream()
+        .anyMatch(it -> it.getEpoch() > old.ref.getEpoch() && !it.getWorker().equals(worker));
   }
 
   /** The servers then count the loss of this lease only if it has been renewed. */
@@ -258,6 +266,9 @@ public final class HeldLeases {
       HeldLease held = byJob.get(lost.getJobId());
       // Our own last report may be what ended the lease. Its answer will tell.
       if (held != null && held.ref.getEpoch() == lost.getEpoch() && held.last() == null) {
+        if (lost.getSuperseded()) {
+          held.withholdGrace();
+        }
         close(held, lost.getCancelled() ? Outcome.OUTCOME_CANCELLED : Outcome.OUTCOME_LOST);
       }
     }
@@ -420,9 +431,6 @@ public final class HeldLeases {
       LeaseReports.afterLoss(held).map(held::epilogue).ifPresent(sender::post);
     }
     capacity.freeUnstarted(held);
-    if (reason == Outcome.OUTCOME_LOST || renewals.wasOutOfTouch()) {
-      held.withholdGrace();
-    }
     held.close(reason);
     forgetIfDone(held);
   }
