@@ -6,8 +6,8 @@ Round 8, cases-2. Found by a model that tested the verdicts. The fix for `board-
 
 **Cause.** A crash remembers its passes and skips by hashes that include the report's name, which had been `board-#.tap`. So all of them looked new.
 
-**Fix.** `Clearing` looks for a case under both names.
+**Fix.** `Clearing` looks for a case under both names. So it does for a subtest whose parent had not ended, which the first fix missed: no pass cleared one that was stored under the old name.
 
 **Cost.** A second hash for each case that is not found under the first.
 
-**Test.** `ClearingTest.andSoDoThePassesAndSkipsOfACrashStayKnown`.
+**Test.** `ClearingTest.andSoDoThePassesAndSkipsOfACrashStayKnown` and `ReportWatchTest.aSubtestIsClearedUnderItsReportsOldNameButNotByAnotherBoard`.

@@ -295,6 +295,10 @@ final class Clearing {
         : new Found(found.one(), found.name(), underOldName(found.report()), found.origin()).hash();
   }
 
+  private boolean isNamed(CasePlaces.Report report, String stored) {
+    return stored.equals(report.name()) || stored.equals(underOldName(report).name());
+  }
+
   private CasePlaces.Report underOldName(CasePlaces.Report report) {
     return oldNames.computeIfAbsent(
         report,
@@ -317,7 +321,7 @@ final class Clearing {
         .filter(
             i -> {
               Found found = cases.get(i);
-              return owed.getReportsList().stream().allMatch(found.report().name()::equals)
+              return owed.getReportsList().stream().allMatch(it -> isNamed(found.report(), it))
                   && (NameGlob.matches(name, found.name())
                       || NameGlob.matches(underProve, found.name()));
             })

@@ -341,6 +341,17 @@ class ClearingTest {
         .isFalse();
   }
 
+  /** Such a worker clears a failure only if it has each of these reports, by its own names. */
+  @Test
+  @Tag("known-issue")
+  void anEarlierWorkerKnowsTheNumberedReportOfAFailure() throws IOException {
+    List<String> owed = owedBy("board-7100.xml=-C/r").getCases(0).getReportsList();
+    String known = CasePlaces.oldNameOfReport("board-7100.xml", "", CasePlaces.DIGITS_THAT_CHANGE);
+
+    assertThatThrownBy(() -> assertThat(owed).as("the owed reports").containsOnly(known))
+        .hasMessageContaining("the owed reports");
+  }
+
   /** Its microseconds look like a board's number. */
   @Test
   @Tag("known-issue")

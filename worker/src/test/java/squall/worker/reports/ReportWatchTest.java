@@ -175,6 +175,18 @@ class ReportWatchTest {
     assertThat(save("a.tap", rest.formatted("crc"))).isEmpty();
   }
 
+  /** Earlier releases stored "sn-#.tap", which a report that is named by the time still gives. */
+  @ParameterizedTest
+  @CsvSource({"1700000000, true", "48151623, true", "48151642, false"})
+  void aSubtestIsClearedUnderItsReportsOldNameButNotByAnotherBoard(String first, boolean clears)
+      throws IOException {
+    save("sn-" + first + ".tap", "# Subtest: disk\n    not ok 1 - crc\n");
+    resume();
+    String whole = "1..1\n# Subtest: disk\n    ok 1 - crc\n    1..1\nok 1 - disk\n";
+
+    assertThat(end("sn-48151623.tap", whole).isEmpty()).isEqualTo(clears);
+  }
+
   @Test
   void aSubtestThatItsParentExcusesIsCarriedNoFurther() throws IOException {
     assertThat(save("a.tap", "    not ok 1 - crc\n")).containsExactly("* > crc");
