@@ -71,7 +71,7 @@ public record ReportFiles(
       } else {
         begin.accept(source.place());
         LocalFile said = OutputFiles.inside(root, output, "its output");
-        if (!TapReader.read(tap(said, wasKilled), said.path(), cases) && !optional) {
+        if (!TapReader.read(tap(said, wasKilled, cases), said.path(), cases) && !optional) {
           failAsEmpty(cases, "its output holds no TAP report");
         }
       }
@@ -196,7 +196,7 @@ public record ReportFiles(
       cases.fail(name + " is older than the job");
     } else if (!isTap) {
       JunitReader.read(bytes(file), name, cases);
-    } else if (!TapReader.read(tap(file, wasKilled), name, cases)) {
+    } else if (!TapReader.read(tap(file, wasKilled, cases), name, cases)) {
       cases.fail(name + " holds no TAP");
       cases.onCutShort(false);
     }
@@ -204,14 +204,19 @@ public record ReportFiles(
 
   /**
    * A crash cuts buffered output anywhere, and half a line may fail a case that does not exist. The
-   * crash itself is owed in its place.
+   * crash itself is owed in its place. After the suite's own exit the line may well be whole, so
+   * that crash asks for a new pass, as an unmet plan does.
    */
-  private ByteSource tap(LocalFile file, boolean wasKilled) throws IOException {
+  private ByteSource tap(LocalFile file, boolean wasKilled, CaseList cases) throws IOException {
     ByteSource all = bytes(file);
     long ended = optional ? TapLines.startOfUnendedFailure(all, file.bytes()) : file.bytes();
-    return ended < file.bytes() && (wasKilled || !GrowingTap.isWhole(all))
-        ? all.slice(0, ended)
-        : all;
+    if (ended == file.bytes() || (!wasKilled && GrowingTap.isWhole(all))) {
+      return all;
+    }
+    if (!wasKilled) {
+      cases.onCutShort(/* lacksCases= */ true);
+    }
+    return all.slice(0, ended);
   }
 
   /** The file's time of change allows for a clock that was set back. */

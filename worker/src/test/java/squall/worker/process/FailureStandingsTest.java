@@ -124,6 +124,15 @@ class FailureStandingsTest extends Bench {
     assertThat(run(retry).succeeded()).isEqualTo(passes);
   }
 
+  @ParameterizedTest
+  @CsvSource({"ok - adc, false", "ok - adc;ok - crc, true"})
+  void afterItsOwnExitTheNextRunMustGetPastThatLine(String later, boolean passes) throws Exception {
+    Job job = start(suite("printf 'ok 1 - adc\\nnot ok 2 - cr'; exit 1"));
+    job.end();
+
+    assertThat(run(printing(later).setOwed(job.owed.recorded())).succeeded()).isEqualTo(passes);
+  }
+
   @Test
   void aCaseThatFailedBeforeAKillForMemoryIsOwed() throws Exception {
     Lease.Builder lease = suite("echo not ok - crc; head -c 200M /dev/zero | tail | sleep 600");
