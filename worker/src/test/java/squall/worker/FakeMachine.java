@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import squall.api.Ability;
 import squall.api.Case;
 import squall.api.Checkpoint;
+import squall.api.Crashes;
 import squall.api.Lease;
 import squall.api.ObjectRef;
 import squall.api.Outcome;
@@ -180,6 +181,10 @@ public final class FakeMachine implements Runner {
           OwedCases.newBuilder()
               .addCases(OwedCase.newBuilder().setFailed(Case.newBuilder().setName(name)))
               .build());
+    }
+
+    void oweCrash() {
+      events.owes(OwedCases.newBuilder().addCases(Crashes.owed(Outcome.OUTCOME_FAILED)).build());
     }
 
     void saveInStore() {

@@ -5,6 +5,7 @@ import static squall.api.Outcome.OUTCOME_KILLS_MACHINES;
 import static squall.api.Outcome.OUTCOME_LOST;
 
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,6 +38,30 @@ class LossesTest {
     assertThat(machine.reports())
         .filteredOn(it -> it.getRelease().getOutlived())
         .hasSize(saved ? 0 : 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void wordOfAFailureFollowsACrashThatIsReadAfterTheLoss(boolean crashed) {
+    FakeMachine machine = new FakeMachine(cluster, 1);
+    machine.stopMs = 60_000;
+    time.advance(1_000);
+    FakeMachine.Copy copy = machine.copies.getFirst();
+    copy.decide(AttemptResult.exited(139, ""));
+    pause(machine, 1);
+    time.advance(10_000);
+    assertThat(copy.stoppedFor).isEqualTo(OUTCOME_LOST);
+    int before = machine.reports().size();
+
+    if (crashed) {
+      copy.oweCrash();
+    }
+    time.advance(70_000);
+
+    assertThat(machine.reports().stream().skip(before))
+        .filteredOn(it -> it.hasOwe() || it.getRelease().getFailedUnheard())
+        .map(it -> it.hasOwe() ? "crash" : "failure")
+        .isEqualTo(crashed ? List.of("crash", "failure") : List.of());
   }
 
   @ParameterizedTest

@@ -74,6 +74,12 @@ public final class HeldLease {
   /** An earlier lease on the same job, whose copy must be gone before this one starts. */
   @Nullable HeldLease predecessor;
 
+  /** Its reports have shown a crash, which counts only if the servers then hear of a failure. */
+  boolean hasShownCrash;
+
+  /** It is lost, and its failure is to be told once the servers have all that its reports show. */
+  boolean owesWordOfFailure;
+
   /** Only {@link WorkerCapacity} changes it. */
   public WorkerCapacity.Seat seat = WorkerCapacity.Seat.NONE;
 

@@ -429,18 +429,31 @@ public final class HeldLeases {
     }
     if (reason == Outcome.OUTCOME_LOST && !held.isOver()) {
       LeaseReports.afterLoss(held).map(held::epilogue).ifPresent(sender::post);
+      held.owesWordOfFailure = !hasToldAll(held);
     }
     capacity.freeUnstarted(held);
     held.close(reason);
     forgetIfDone(held);
   }
 
+  private static boolean hasToldAll(HeldLease held) {
+    return !held.isRunning() && held.sending.unansweredOwes == 0;
+  }
+
+  /** A crash counts only once word of the failure has followed it. */
+  private void tellFailureLast(HeldLease held) {
+    if (held.owesWordOfFailure && held.hasShownCrash && hasToldAll(held)) {
+      held.owesWordOfFailure = false;
+      LeaseReports.afterLoss(held)
+          .filter(it -> it.getRelease().getFailedUnheard())
+          .map(held::epilogue)
+          .ifPresent(sender::post);
+    }
+  }
+
   private void forgetIfDone(HeldLease held) {
-    boolean done =
-        held.isOver()
-            && !held.isRunning()
-            && held.predecessor == null
-            && held.sending.unansweredOwes == 0;
+    tellFailureLast(held);
+    boolean done = held.isOver() && held.predecessor == null && hasToldAll(held);
     if (done && byJob.remove(held.jobId(), held) && held.isCancelled()) {
       LeaseReports.afterCancel(held)
           .map(held::epilogue)

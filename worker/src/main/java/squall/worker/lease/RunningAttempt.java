@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import squall.api.Checkpoint;
 import squall.api.Lease;
 import squall.api.Outcome;
+import squall.api.OwedCase;
 import squall.api.OwedCases;
 import squall.api.Progress;
 import squall.api.Strikes;
@@ -139,6 +140,8 @@ final class RunningAttempt implements Runner.Events {
 
   @Override
   public void owes(OwedCases added) {
+    held.hasShownCrash |=
+        added.getCasesList().stream().anyMatch(it -> it.getKind() == OwedCase.Kind.KIND_CRASH);
     leases.sender.owe(held, added);
   }
 
