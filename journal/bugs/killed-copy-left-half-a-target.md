@@ -13,3 +13,6 @@ heard after the answer. A cancel that is heard late gets TERM again.
 **Test.** `ReportingTest.aCopyMayCleanUpUnlessAnotherMachineHasTakenItsPlace`, `FencingTest.aLostLeaseIsSupersededOnlyOnceAnotherWorkerHasItsJob`.
 
 **Cost.** A lost lease's renewal may read its job's record from the disk. A machine that dies outright still leaves the half-written file, as in every release.
+
+**Left, from reading.** An `--at-most-once` job that another worker has recorded as interrupted counts as superseded, which Snakemake needs. Its woken copy gets KILL, so a later rerun of plain `make` could meet a half-written target.
+A machine that dies leaves the same file.
