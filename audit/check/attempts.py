@@ -149,8 +149,23 @@ def retries(history: History) -> Iterator[str]:
         # A failure that was heard of late uses no retry, but makes a pass flaky.
         late = [one for one in view.get("attempts", []) if one.get("failedUnheard")]
         failures += job.real_failures([one.get("exitCode", 0) for one in late])
-        failures += bool(view.get("lateFailure"))
-        if "may have skipped" in view.get("lateFailure", ""):
-            continue  # It is in doubt, and flaky only if it had been so before.
+        word = view.get("lateFailure", "")
+        if word and not _may_hear_late(job, view):
+            yield f"{job.id} lost no attempt that failed, but shows: {word}"
+        if view.get("inDoubt") or "may have skipped" in word:
+            if not (word and (job.spec.get("reports") or job.spec.get("skipOn"))):
+                yield f"{job.id} is in doubt, but can have skipped no failure"
+            if not failures:
+                continue  # An earlier word or a waiver may have made it flaky too.
+        failures += bool(word)
         if bool(view.get("flaky")) != (job.state == "succeeded" and failures > 0):
             yield f"{job.id} is {job.state} after {failures} failures; flaky is {view.get('flaky')}"
+
+
+def _may_hear_late(job: Job, view: Json) -> bool:
+    """Only a real worker tells of a failure after its lease. No recorded rerun runs on one."""
+    return job.on_real_workers and any(
+        one.get("outcome") == "OUTCOME_LOST"
+        and any(map(job.real_exit_code, range(1, epoch_of(one) + 1)))
+        for one in view.get("attempts", [])
+    )

@@ -59,6 +59,20 @@ def heard_late(*, flaky: bool) -> Story:
     return story
 
 
+def heard_after(story: Story, **fields: object) -> Story:
+    """The job has passed, and shows that word of a failure has come since."""
+    story.record.calls[-1].reply["jobs"][0] |= {"lateFailure": "It had failed."} | fields
+    return story
+
+
+def doubted(story: Story, *, has_reports: bool, flaky: bool = False) -> Story:
+    if has_reports:
+        submission = story.record.calls[0].body
+        submission["jobs"][0]["reports"] = ["tap:-"]
+    word = "It had failed. This run may have skipped that, or left it out."
+    return heard_after(story, lateFailure=word, inDoubt=True, flaky=flaky)
+
+
 def left_by_the_lost(says_so: bool = True, ran_at: int = 2) -> Story:
     """The second attempt is lost after its command failed, and the third records that."""
     story = ran(3, "lost", 3, fails_until=2)
@@ -222,6 +236,13 @@ PLANTED: dict[str, dict[str, Story]] = {
     "retries": {
         "a real job fails with a retry left": ran(3, fails_until=2),
         "a late failure leaves a clean pass": heard_late(flaky=False),
+        "so does one that comes after the pass": heard_after(ran("lost", 0, fails_until=1)),
+        "a late failure is of no lost attempt": heard_after(ran("released", 0), flaky=True),
+        "or of one that cannot have failed": heard_after(ran("lost", 0), flaky=True),
+        "a pass that cannot skip is in doubt": doubted(
+            ran("lost", 0, fails_until=1), has_reports=False
+        ),
+        "a doubt hides a failure": doubted(ran(3, "lost", 0, fails_until=2), has_reports=True),
         "a real job is tried too often": ran(3, 3, 0, fails_until=2),
     },
     "resumption": {
@@ -284,6 +305,11 @@ LAWFUL: dict[str, Story] = {
     "slow servers requeue a short lease late": lost_at(34, lease_s=5, slow=True),
     "slow servers cost a healthy worker a short lease": lost_by_the_unharmed(5, slow=True),
     "a late failure makes a pass flaky": heard_late(flaky=True),
+    "so does one after the pass": heard_after(ran("lost", 0, fails_until=1), flaky=True),
+    "or it puts a report in doubt": doubted(ran("lost", 0, fails_until=1), has_reports=True),
+    "a flaky pass is put in doubt": doubted(
+        ran(3, "lost", 0, fails_until=2), has_reports=True, flaky=True
+    ),
     "a real job passes on its retry": ran(3, "lost", 0, fails_until=1),
     "the next holder records a lost one's failure": left_by_the_lost(),
     "an older provisional failure is recorded last": recorded_late(fails_until=2),
