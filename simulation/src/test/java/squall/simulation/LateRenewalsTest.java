@@ -27,6 +27,20 @@ final class LateRenewalsTest {
   private static final int WORKERS = 300;
   private static final long HOUR_MS = 3_600_000;
 
+  /** A worker's idea of the time is behind by as long as the answer took that told it. */
+  private static final long SKEW_MS = 1_000;
+
+  @Test
+  void aTimelyRenewalIsWorthAWholeLease() {
+    Lab lab = lab(1);
+    List<SimWorker> workers = lab.busyWorkers(1, 1);
+
+    lab.sim.runFor(2 * LEASE_MS);
+
+    assertThat(workers.getFirst().link().renewals()).isGreaterThan(2);
+    assertThat(lab.stillHeldBy(workers)).isOne();
+  }
+
   @Test
   void aDeadServersWorkersKeepTheirLeasesIfTheyGetInElsewhereSoon() {
     assertThat(leasesLostAtAServersDeath(100)).isZero();
@@ -40,7 +54,7 @@ final class LateRenewalsTest {
 
   @Test
   void aVanishedMachinesJobIsRequeuedInTimeThoughWorkersWaitForEver() {
-    Lab lab = new Lab(3);
+    Lab lab = lab(3);
     List<SimWorker> dead = lab.busyWorkers(1, 1);
     keepWorkersWaiting(lab);
     dead.getFirst().vanish();
@@ -66,7 +80,7 @@ final class LateRenewalsTest {
   @ParameterizedTest
   @ValueSource(ints = {9_000, 19_000})
   void aHeldRenewalAndAGraceAndAnElectionShareOneBudget(int heldMs) {
-    Lab lab = new Lab(1);
+    Lab lab = lab(1);
     List<SimWorker> dead = lab.busyWorkers(1, 1);
     SimWorker worker = dead.getFirst();
     lab.sim.runFor(3_000);
@@ -83,7 +97,7 @@ final class LateRenewalsTest {
   /** Its machine may have vanished 20 s before the grant. */
   @Test
   void aLeaseFromASingleCallGetsAGraceOnlyOnceItHasBeenRenewed() {
-    Lab lab = new Lab(1);
+    Lab lab = lab(1);
     lab.submit(2, Lab.ENDLESS);
     List<Lease> leases = lab.lease(2);
     var _ = lab.sim.ask(Lab.renew(leases.getLast())).value();
@@ -95,7 +109,7 @@ final class LateRenewalsTest {
 
   @Test
   void aDatedPlainRenewalThatIsHeldBackCountsFromItsDate() {
-    Lab lab = new Lab(1);
+    Lab lab = lab(1);
     lab.submit(Lab.ENDLESS);
     Lease lease = lab.lease(1).getFirst();
     RenewReply first = lab.sim.ask(Lab.renew(lease, dated(1))).value();
@@ -111,6 +125,17 @@ final class LateRenewalsTest {
     assertThat(30_000 + lab.msUntil(() -> !lab.isLive(lease))).isBetween(30_000L, 36_000L);
   }
 
+  private static Lab lab(int partitions) {
+    return lab(partitions, SKEW_MS);
+  }
+
+  /** It fails if a server calls a renewal later than it was. */
+  private static Lab lab(int partitions, long skewMs) {
+    Lab lab = new Lab(partitions);
+    lab.stage.audit().renewalAges().expectSkewOfAtMost(skewMs);
+    return lab;
+  }
+
   private static RenewRequest.Builder dated(long ms) {
     return RenewRequest.newBuilder().setDatedMs(ms);
   }
@@ -123,7 +148,7 @@ final class LateRenewalsTest {
   @ParameterizedTest
   @ValueSource(ints = {15_000, 19_000, 25_000})
   void aVanishedMachinesJobIsRequeuedInTimeThoughAProxyHeldItsRenewals(int gapMs) {
-    Lab lab = new Lab(1);
+    Lab lab = lab(1);
     List<SimWorker> dead = lab.busyWorkers(1, 1);
     SimWorker worker = dead.getFirst();
     worker.trickle(gapMs);
@@ -140,7 +165,7 @@ final class LateRenewalsTest {
   @ParameterizedTest
   @ValueSource(ints = {4_000, 5_000, 7_000})
   void soIsOneWhoseRenewalsWereEachTheFirstOnAStream(int gapMs) {
-    Lab lab = new Lab(1);
+    Lab lab = lab(1);
     List<SimWorker> dead = lab.busyWorkers(1, 1);
     SimWorker worker = dead.getFirst();
     worker.trickle(gapMs);
@@ -154,7 +179,7 @@ final class LateRenewalsTest {
   @ParameterizedTest
   @CsvSource({"1, 1", "1, -1", "3, 1", "3, -1"})
   void workersKeepTheirLeasesWhenServersClocksAreSet(int clocks, int hours) {
-    Lab lab = new Lab(3);
+    Lab lab = lab(3, HOUR_MS + SKEW_MS);
     List<SimWorker> workers = lab.busyWorkers(12, 1);
     var leases = workers.stream().flatMap(worker -> worker.started().stream()).toList();
 
@@ -169,7 +194,7 @@ final class LateRenewalsTest {
   /** One that a proxy held back has the same bytes as a healthy worker's. */
   @Test
   void aRenewalWithNoDateCountsFromItsArrival() {
-    Lab lab = new Lab(1);
+    Lab lab = lab(1);
     lab.submit(Lab.ENDLESS);
     Lease lease = lab.lease(1).getFirst();
     for (int held = 0; held < 2; held++) {
@@ -216,7 +241,7 @@ final class LateRenewalsTest {
   }
 
   private static Job cutOffFor(long ms, int exitCode, int others, int elsewhereMs) {
-    Lab lab = new Lab(1);
+    Lab lab = lab(1);
     SimWorker worker = lab.worker(1);
     worker.decideFates(lease -> new Fate(5_000, lease.getAttempt() == 1 ? exitCode : 0));
     String id = lab.submit(Lab.ENDLESS);
@@ -230,7 +255,7 @@ final class LateRenewalsTest {
   }
 
   private static long leasesLostAtAServersDeath(int handshakeMs) {
-    Lab lab = new Lab(3);
+    Lab lab = lab(3);
     List<SimWorker> workers = lab.busyWorkers(WORKERS, 1);
     var leases = workers.stream().flatMap(worker -> worker.started().stream()).toList();
     lab.servers().forEach(server -> server.entrance().setHandshakeMs(handshakeMs));

@@ -28,6 +28,7 @@ public final class Audit {
   private final VerdictRules verdicts;
   private final AbortRules aborts;
   private final UpdateRules updates;
+  private final RenewalAges renewalAges;
   private final List<LeaseRules> leases;
   private boolean watching = true;
 
@@ -44,9 +45,10 @@ public final class Audit {
     webhooks = new WebhookRules(trace, truth);
     cuts = new CutRules(world, trace, partitions);
     secondRuns = new SecondRunRules(world, trace);
+    renewalAges = new RenewalAges(world, trace, truth);
     leases =
         IntStream.range(0, partitions)
-            .mapToObj(_ -> new LeaseRules(world, trace, truth, leaseMs))
+            .mapToObj(_ -> new LeaseRules(world, trace, truth, renewalAges, leaseMs))
             .toList();
   }
 
@@ -73,6 +75,10 @@ public final class Audit {
   /** From now on a server may answer pulses long before it has written or applied an entry. */
   public void expectSlowCommits() {
     leases.forEach(LeaseRules::expectSlowCommits);
+  }
+
+  public RenewalAges renewalAges() {
+    return renewalAges;
   }
 
   public WebhookRules webhooks() {

@@ -77,6 +77,7 @@ final class LeaseRules {
   private final World world;
   private final Trace trace;
   private final Truth truth;
+  private final RenewalAges ages;
   private final int leaseMs;
   private long inFlightMs;
   private final Map<Held, Renewed> live = new LinkedHashMap<>();
@@ -115,10 +116,11 @@ final class LeaseRules {
    */
   private long ledMs;
 
-  LeaseRules(World world, Trace trace, Truth truth, int leaseMs) {
+  LeaseRules(World world, Trace trace, Truth truth, RenewalAges ages, int leaseMs) {
     this.world = world;
     this.trace = trace;
     this.truth = truth;
+    this.ages = ages;
     this.leaseMs = leaseMs;
     inFlightMs = Math.min(IN_FLIGHT_MS, mostInFlightMs());
   }
@@ -210,6 +212,7 @@ final class LeaseRules {
       int lateMs = delays.msAt(i);
       trace.count("late renewals", lateMs > 0 ? 1 : 0);
       Held lease = new Held(renewals.job(i), renewals.epoch(i));
+      ages.check(lease.job, lease.epoch, lateMs);
       boolean isLive =
           live.computeIfPresent(lease, (_, last) -> renewedAgain(last, lateMs)) != null;
       if (isLive && lost.contains(i)) {

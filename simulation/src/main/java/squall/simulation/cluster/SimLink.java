@@ -14,6 +14,7 @@ import squall.api.WorkerMessage;
 import squall.core.model.EncodedLeases;
 import squall.replication.Cluster;
 import squall.rig.check.WorkerTap;
+import squall.simulation.check.RenewalAges;
 import squall.simulation.check.Trace;
 import squall.worker.connection.ServerTransport;
 
@@ -114,6 +115,7 @@ public final class SimLink implements ServerTransport {
     final Pipe out = new Pipe(wire.out());
     private final Pipe back = new Pipe(wire.back());
     private final Gate admission = new Gate();
+    private final List<RenewalAges.Sent> unconfirmed = new ArrayList<>();
     private final Listener listener;
     private @Nullable ServerProcess process;
     private @Nullable ServerEnd<ServerMessage> serverEnd;
@@ -165,7 +167,10 @@ public final class SimLink implements ServerTransport {
 
     @Override
     public void send(WorkerMessage message) {
-      renewals += message.hasRenewal() ? 1 : 0;
+      if (message.hasRenewal()) {
+        renewals++;
+        unconfirmed.add(stage.audit().renewalAges().sent(message.getRenewal()));
+      }
       carriedReports |= message.getReportsCount() > 0;
       tap.sent(message, stage.nowMs());
       toServer(
@@ -223,6 +228,7 @@ public final class SimLink implements ServerTransport {
         current = this;
         tap.received(message, stage.nowMs());
         countModes(message);
+        message.getRenewalsList().forEach(answer -> unconfirmed.removeIf(it -> it.hear(answer)));
         listener.onMessage(message);
       }
     }
