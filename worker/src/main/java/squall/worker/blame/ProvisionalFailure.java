@@ -110,6 +110,11 @@ final class ProvisionalFailure {
     long awayMs = nowMs - unansweredSinceMs > OUTAGE_MS ? nowMs - unansweredSinceMs : 0;
     unansweredSinceMs = Long.MAX_VALUE;
     waitsSinceMs = same ? Math.min(waitsSinceMs, nowMs - awayMs) + awayMs : nowMs;
+    // A machine that was late, and is no longer, may be on its way to another server.
+    if (finding.getMayMissOthers() && !news.getMayMissOthers()) {
+      aloneSinceMs = Long.MAX_VALUE;
+      mayHaveOthers = true;
+    }
     finding = news;
     boolean isAlone = isWaiting() && news.getOthers() == 0;
     aloneSinceMs = isAlone ? Math.min(aloneSinceMs, nowMs - awayMs) + awayMs : Long.MAX_VALUE;
