@@ -291,6 +291,7 @@ final class Call<Q, R> {
       return;
     }
     if (freeServer().isEmpty()) {
+      caller.servers().dialAgain();
       waitingToRetry = false;
       after(Pace.QUICK.patience(), () -> retryAfter(Duration.ZERO));
       return;

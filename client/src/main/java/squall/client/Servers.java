@@ -32,6 +32,8 @@ final class Servers {
   /** With so many URLs, second connections would only add handshakes to a slow start. */
   private static final int ENOUGH_WAYS = 3;
 
+  private static final int MOST_FURTHER_DIALS = 6;
+
   private static final long LONGEST_USUAL_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
   private static final int TIMINGS_AVERAGED = 8;
 
@@ -54,6 +56,10 @@ final class Servers {
   private final EventLoop thread;
   private final List<Server> order = new ArrayList<>();
   private final Map<ServerUrl, Server> spares = new HashMap<>();
+
+  /** Connections to the only given URL, beside its spare, until one of them has greeted. */
+  private final List<Server> furtherDials = new ArrayList<>();
+
   private final Lists lists;
   private final Router router;
   private long usualNanos;
@@ -159,6 +165,24 @@ final class Servers {
     }
   }
 
+  /**
+   * For a call that has no server left to try. The only URL may be a load balancer's, which has
+   * passed every connection so far to a frozen server. None is given up, since all may be slow.
+   */
+  void dialAgain() {
+    List<ServerUrl> given = channels.settings().servers();
+    if (lists.listed.isEmpty()
+        && given.size() == 1
+        && furtherDials.size() < MOST_FURTHER_DIALS
+        && order.stream().noneMatch(Server::isConnected)
+        && System.nanoTime() - dialledNanos >= BETWEEN_DIALS_NANOS / 2) {
+      dialledNanos = System.nanoTime();
+      Server further = newServer(given.get(0));
+      furtherDials.add(further);
+      further.channel().connect();
+    }
+  }
+
   /** Whether each connection to it may reach another server. */
   private boolean isBalanced(ServerUrl url) {
     return lists.listed.size() > 1 && !lists.everListed.contains(url);
@@ -201,6 +225,15 @@ final class Servers {
 
   private void hear(Server from, List<ServerUrl> urls) {
     lists.hear(urls);
+    if (furtherDials.remove(from)) {
+      Server replaced = spares.put(from.url(), from);
+      if (replaced != null) {
+        order.remove(replaced);
+        thread.execute(replaced::closeOnceIdle);
+      }
+    }
+    furtherDials.forEach(other -> thread.execute(other::close));
+    furtherDials.clear();
     if (spares.containsValue(from)
         && !order.contains(from)
         && wantedSpares().contains(from.url())) {
@@ -211,5 +244,6 @@ final class Servers {
   void close() {
     List.copyOf(order).forEach(Server::close);
     spares.values().forEach(Server::close);
+    furtherDials.forEach(Server::close);
   }
 }
