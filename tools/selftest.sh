@@ -185,15 +185,26 @@ run_pieces() {
   fi
 }
 
-# Repeats the end of each failed piece's output, since the other pieces' lines have buried it.
-repeat_failures() {
-  local status piece
-  while read -r status _ _ _ piece; do
-    if ((status != 0 && status != SKIPPED)) && [[ -f $results/$1-$piece.log ]]; then
-      printf '\nFAILED: %s\n' "$1${piece:+ $piece}"
-      tail -n 40 "$results/$1-$piece.log"
-    fi
-  done <"$results/$1"
+# Calls $1 with the name and the output of each piece that failed.
+for_each_failure() {
+  local part status piece
+  for part in "${parts[@]}"; do
+    while read -r status _ _ _ piece; do
+      if ((status != 0 && status != SKIPPED)) && [[ -f $results/$part-$piece.log ]]; then
+        "$1" "$part${piece:+ $piece}" "$results/$part-$piece.log"
+      fi
+    done <"$results/$part"
+  done
+}
+
+# The other pieces' lines have buried it.
+repeat_the_end() {
+  printf '\nFAILED: %s\n' "$1"
+  tail -n 40 "$2"
+}
+
+name_the_tests() {
+  awk -v piece="$1" -f tools/failed-tests.awk "$2"
 }
 
 # Prints the verdict on part $1, which has $2 pieces. Adds it to `passed`, `failed` or `incomplete`.
@@ -266,12 +277,14 @@ done
 # A piece that ends without a result fails its part, so this status adds nothing.
 ((${#queue[@]} == 0)) || printf '%s\n' "${queue[@]}" | run_pieces || true
 
-for part in "${parts[@]}"; do repeat_failures "$part"; done
+for_each_failure repeat_the_end
 echo
 passed="" failed="" incomplete="" all_tests=0
 for i in "${!parts[@]}"; do judge_part "${parts[i]}" "${counts[i]}"; done
 echo
 if [[ $failed ]]; then
+  # Last, since a CI may keep only the end of the output.
+  for_each_failure name_the_tests
   echo "FAILED after $SECONDS s:$failed.${passed:+ Passed:$passed.}"
   exit 1
 fi

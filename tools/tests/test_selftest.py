@@ -1,6 +1,7 @@
 """The selftest's verdicts, and how it shares out the cores."""
 
 import os
+import shlex
 import shutil
 import signal
 import subprocess
@@ -11,13 +12,14 @@ import time
 import unittest
 from collections import Counter
 from pathlib import Path
+from textwrap import dedent
 
 from driver.schedule import Needs, read_table, record_times, run_all
 
 PROJECT = Path(__file__).resolve().parents[2]
 SELFTEST = PROJECT / "tools/selftest.sh"
 SKIPPED = 77
-BASIC_PROGRAMS = ("bash", "dirname", "find", "getconf", "mktemp", "rm", "tail", "xargs")
+BASIC_PROGRAMS = ("awk", "bash", "dirname", "find", "getconf", "mktemp", "rm", "tail", "xargs")
 
 
 def run_without_tools(*parts: str, ci: str, **stand_ins: str) -> subprocess.CompletedProcess[str]:
@@ -69,6 +71,76 @@ class VerdictTest(unittest.TestCase):
     def test_the_fault_tests_fail_if_they_cannot_be_listed(self) -> None:
         run = run_without_tools("faults", ci="", python3='[ "$1" = -c ]')
         self.assertEqual(run.returncode, 1, run.stdout + run.stderr)
+
+
+class FailedTestsTest(unittest.TestCase):
+    def assert_ends_with(self, printed: str, *last: str) -> None:
+        """The last lines before the sum, if a piece prints that and fails."""
+        ruff = f"[ $1 = check ] || exit 0; printf %s {shlex.quote(dedent(printed))}; exit 1"
+        run = run_without_tools("lint", ci="", shellcheck="true", ruff=ruff, mypy="true")
+        self.assertEqual(run.stdout.rpartition("\n\n")[2].splitlines()[:-1], list(last))
+
+    def test_javas_are_named_last(self) -> None:
+        self.assert_ends_with(
+            """
+            [ERROR] Tests run: 9, Failures: 1, Time elapsed: 3 s <<< FAILURE! -- in squall.ATest
+            [ERROR] squall.ATest.adds(int)[2] -- Time elapsed: 2.1 s <<< FAILURE!
+            java.lang.AssertionError:
+
+            expected: 1
+            \tat org.assertj.Fail.fail(Fail.java:3)
+            \tat squall.ATest.adds(ATest.java:7)
+            [ERROR] squall.ATest.waits -- Time elapsed: 30 s <<< ERROR!
+            java.util.concurrent.TimeoutException
+            [INFO] Running squall.BTest
+            noise
+            [ERROR] Crashed tests:
+            [ERROR] squall.BTest
+            """,
+            "FAILED in lint: squall.ATest.adds(int)[2]",
+            "    java.lang.AssertionError:",
+            "    expected: 1",
+            "    at squall.ATest.adds(ATest.java:7)",
+            "FAILED in lint: squall.ATest.waits",
+            "    java.util.concurrent.TimeoutException",
+            "FAILED in lint: squall.BTest, whose JVM ended",
+        )
+
+    def test_so_are_pythons(self) -> None:
+        self.assert_ends_with(
+            """
+            FAIL: test_adds (test_a.ATest.test_adds)
+            ----------------------------------------
+            Traceback (most recent call last):
+              File "/p/test_a.py", line 7, in test_adds
+                check()
+              File "/p/checks.py", line 2, in check
+                assert 1 == 2
+            AssertionError: 1 != 2
+            Ran 2 tests in 0.1s
+            FAILED (failures=1)
+            """,
+            "FAILED in lint: test_adds (test_a.ATest.test_adds)",
+            "    AssertionError: 1 != 2",
+            '    File "/p/test_a.py", line 7, in test_adds',
+        )
+
+    def test_so_are_the_dashboards(self) -> None:
+        self.assert_ends_with(
+            """
+            ✖ it adds (2ms)
+            ✖ failing tests:
+
+            test at a.test.js:1:1
+            ✖ it adds (2ms)
+              AssertionError: 1 != 2
+                  at TestContext.<anonymous> (file:///p/a.test.js:7:1)
+                  at async Test.run (node:internal/test_runner/test:797:9)
+            """,
+            "FAILED in lint: it adds (2ms)",
+            "    AssertionError: 1 != 2",
+            "    at TestContext.<anonymous> (file:///p/a.test.js:7:1)",
+        )
 
 
 class ScheduleTest(unittest.TestCase):
