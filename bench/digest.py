@@ -8,7 +8,7 @@ from statistics import mean
 
 from rehearsal import Rehearsal
 
-COLUMNS = 17
+COLUMNS = 15
 
 
 def column(run: Rehearsal, from_s: int, to_s: int) -> dict[str, float]:
@@ -39,7 +39,6 @@ def column(run: Rehearsal, from_s: int, to_s: int) -> dict[str, float]:
         "sync ms": most("sync ms"),
         "disk MB/s": rate("written MB"),
         "I/O stall%": 100 * rate("I/O stall s"),
-        "CPU stall%": 100 * rate("CPU stall s"),
         "steal%": 100 * rate("steal s"),
         "servers' steal%": 100 * rate("servers' steal s"),
     }
@@ -49,26 +48,61 @@ def short(value: float) -> str:
     return f"{value:.0f}" if value < 9999.5 else f"{value / 1000:.0f}k"
 
 
+def figures(values: dict[str, float | None], digits: int = 0) -> str:
+    return "/".join(f"{it:.{digits}f}" if it is not None else "-" for it in values.values())
+
+
+def over_time(run: Rehearsal, end_s: int) -> Iterator[str]:
+    """Leaves out the rows that are all zeros."""
+    step = 10 * ceil(end_s / 10 / COLUMNS)
+    columns = [column(run, from_s, min(from_s + step, end_s)) for from_s in range(0, end_s, step)]
+    for name in columns[0]:
+        cells = [short(each[name]) for each in columns]
+        if set(cells) != {"0"}:
+            yield f"{name}: {' '.join(cells)}"
+
+
+def servers(run: Rehearsal, end_s: int) -> Iterator[str]:
+    report = run.report
+    calm_s = min((fault["atS"] for fault in report["faults"]), default=end_s)
+    ran, waited, turns = (
+        run.per_server(it, report["warmupS"], calm_s) for it in ("ran s", "waited s", "turns")
+    )
+    yield (
+        f"a server before faults: {sum(ran.values()):.2f} cores, {sum(turns.values()):.0f} turns/s,"
+        f" garbage {run.garbage_mb_per_s():.0f} MB/s"
+    )
+    yield "CPU%/core wait%: " + ", ".join(
+        f"{kind} {100 * cores:.0f}/{100 * waited[kind]:.0f}"
+        for kind, cores in ran.items()
+        if cores >= 0.02
+    )
+
+
+def callers(run: Rehearsal) -> Iterator[str]:
+    report = run.report
+    yield "p50/p90/p99/max/worst 10 s, ms: " + ", ".join(
+        f"{name} {figures(report[name + 'Ms'])}" for name in ("submit", "status", "checkpoint")
+    )
+    cold = [it["submitP99Ms"] or 0 for it in report["timeline"] if it["atS"] <= report["warmupS"]]
+    yield f"cold: full at {report['fullFleetS']} s, worst submit p99 {max(cold, default=0):.0f} ms"
+    yield (
+        f"goodput {report['goodput']}, requeue {report['requeueS']['max']} s,"
+        f" failover {report['failoverMs']} ms, {report['jobs']['ended']} ended,"
+        f" {report['reads']['refused']} reads refused, {report['healthyLeasesLost']} leases lost"
+    )
+    if not report["faults"]:
+        for name, source in report["sources"].items():
+            waits, results = (figures(source[it], 1) for it in ("waitS", "resultS"))
+            yield f"{name}: wait {waits} s, results at {results} s"
+
+
 def digest(run: Rehearsal) -> Iterator[str]:
     report, rig = run.report, run.report["rig"]
     end_s = max(int(point["atS"]) for point in report["timeline"] if point["submitP99Ms"])
-    step = 10 * ceil(end_s / 10 / COLUMNS)
-    columns = [column(run, from_s, from_s + step) for from_s in range(0, end_s, step)]
-    for name in columns[0]:
-        yield f"{name}: " + " ".join(short(each[name]) for each in columns)
-    ran, waited = (run.per_server(it, report["warmupS"], end_s) for it in ("ran s", "waited s"))
-    yield "threads, CPU%/core wait%: " + ", ".join(
-        f"{kind} {100 * cores:.0f}/{100 * waited[kind]:.0f}"
-        for kind, cores in ran.items()
-        if cores >= 0.01
-    )
-    for name in "pause ms", "sync ms":
-        during = [(ms, at) for at, ms in run.samples.get(name, []) if 0 < at <= end_s]
-        longest = sorted(during, reverse=True)[:3]
-        yield f"longest {name}: " + ", ".join(f"{ms:.0f} at {at:.0f} s" for ms, at in longest)
-    for name in "submitMs", "statusMs", "checkpointMs":
-        yield f"{name}: " + " ".join(f"{key} {short(ms or 0)}" for key, ms in report[name].items())
-    yield f"goodput {report['goodput']}, garbage {run.garbage_mb_per_s():.0f} MB/s"
+    yield from over_time(run, end_s)
+    yield from servers(run, end_s)
+    yield from callers(run)
     busiest = max(rig["parts"], key=lambda part: part["busiestThread"])
     yield (
         f"rig.keptUp {rig['keptUp']}: late p99 {rig['timerLateMs']['p99']} ms,"

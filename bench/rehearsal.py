@@ -77,7 +77,6 @@ def machine_counters() -> dict[str, float]:
         "sent MB": int(loopback[0]) / 1e6,
         "packets": int(loopback[1]),
         "I/O stall s": stalled_s("io"),
-        "CPU stall s": stalled_s("cpu"),
         **{f"steal s/{core[0]}": int(core[8]) / TICKS_PER_S for core in cores},
         "written MB": int(memory["pgpgout"]) * 1024 / 1e6,
     }
