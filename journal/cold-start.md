@@ -227,4 +227,4 @@ So no flag was changed, and **the wait still misses its 12 s.** Servers were bus
 Timing the large calls inside a server showed one more wait. Only eight of a loop's may pass the queue, and a ninth joined the single jobs, where it was late at once. It then held up its sender for up to 4 s, and its thousand jobs could be refused.
 Up to 24 now wait for one of the eight places instead. That is not in the table.
 
-Later runs on idle machines are in [past runs](past-runs/capacity-before-0.6.0.md#against-050), for x1, and in [where the time goes](where-the-time-goes.md#each-change-by-itself), for x1.5.
+Later runs on idle machines are in [past runs](past-runs/capacity-before-0.6.0.md#against-050), for x1, and in [where the time goes](past-runs/where-the-time-went.md#each-change-by-itself), for x1.5.

@@ -52,7 +52,7 @@ Any new timer shifts the simulation's random numbers, and two tests then failed.
   It now compares histories up to the last entry of its own that any replica has committed. `GoneBackTest`'s case then passed for 21 seeds of 21, where 7 of 18 had failed.
 - **A snapshot was begun and dropped** if a pulse still showed its receiver polling. A replica now reports at once that it takes part, and no snapshot begins before that is heard.
 
-Later runs on idle machines are in [past runs](past-runs/capacity-before-0.6.0.md#against-050), for x1, and in [where the time goes](where-the-time-goes.md#each-change-by-itself), for x1.5. At x1 the longest call was under 0.5 s in three short runs of three. At x1.5 it was 0.44 to 0.59 s on a quick host, and 0.6 to 3 s on slower ones.
+Later runs on idle machines are in [past runs](past-runs/capacity-before-0.6.0.md#against-050), for x1, and in [where the time goes](past-runs/where-the-time-went.md#each-change-by-itself), for x1.5. At x1 the longest call was under 0.5 s in three short runs of three. At x1.5 it was 0.44 to 0.59 s on a quick host, and 0.6 to 3 s on slower ones.
 
 ## A candidate that does not win
 

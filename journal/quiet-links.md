@@ -108,4 +108,4 @@ A new lane may then wait as long to be seen. We estimate 65,000 at 130,000 machi
 - **Hints on pulses.** Where a front has no commands for a partition, no answer exists for hints to ride on, so they would have to go with the pulses. That would spare a third of this load's packets, and nothing
   under a full load. It would also make pulses heavy, by which silent servers are found. Not built.
 
-Later runs on idle machines are in [past runs](past-runs/capacity-before-0.6.0.md#against-050), for x1, and in [where the time goes](where-the-time-goes.md#each-change-by-itself), for x1.5.
+Later runs on idle machines are in [past runs](past-runs/capacity-before-0.6.0.md#against-050), for x1, and in [where the time goes](past-runs/where-the-time-went.md#each-change-by-itself), for x1.5.
