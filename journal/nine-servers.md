@@ -279,7 +279,7 @@ By 300 s it had counted 31,346 and 76,422 losses, where a few hundred machines h
 | A third take 2.5 s | 0 | 0 | 0 |
 | The same, with twice the calls | **11,828** of 16,200 | 0 | 0 |
 
-A call gives up its place in the window after four times the mean entry. So slow partitions raise the very limit that should put their calls out, and those fill the window. **It is open,** in `LastingOverloadTest`.
+A call gives up its place in the window after four times the mean entry. So slow partitions raise the very limit that should put their calls out, and those fill the window. It [was mended later](bugs/one-slow-server-has-all-reads-refused.md).
 The model's rounds are always quick, and its callers' copies may go to another partition. The runs have no metric of the window, so that they failed in this way is inference.
 
 **The cold start's submissions waited in the callers' hosts, we infer.** No server held one for over 7 s.

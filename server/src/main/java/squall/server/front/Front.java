@@ -152,9 +152,9 @@ public final class Front {
     return partitions.heldBytes();
   }
 
-  /** How long the partitions now take over an entry. Any thread may ask. */
+  /** How long most partitions now take over an entry. Any thread may ask. */
   public long entryMs() {
-    return partitions.entryMs();
+    return partitions.usualEntryMs();
   }
 
   /** For how long its workers' messages have waited beyond what is harmless. Any thread may ask. */

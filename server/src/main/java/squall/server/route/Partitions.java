@@ -54,6 +54,7 @@ public final class Partitions {
   private long gatheredLeftMs = Long.MIN_VALUE;
   private int queries;
   private volatile long entryMs;
+  private volatile long usualEntryMs;
   private double quickestMs = Double.MAX_VALUE;
 
   public Partitions(Cluster cluster, Loop loop, FrontConfig config, HintListener hints) {
@@ -100,6 +101,10 @@ public final class Partitions {
     return links.size();
   }
 
+  public Loop loop() {
+    return loop;
+  }
+
   public Linger beat() {
     return beat;
   }
@@ -107,6 +112,11 @@ public final class Partitions {
   /** How long the partitions now take over an entry, on average. Any thread may ask. */
   public long entryMs() {
     return entryMs;
+  }
+
+  /** The same, but a few slow partitions do not raise it. Any thread may ask. */
+  public long usualEntryMs() {
+    return usualEntryMs;
   }
 
   /** Whether a partition that has a leader has lately been slow to commit. */
@@ -279,6 +289,10 @@ public final class Partitions {
     links.forEach(PartitionBatcher::review);
     long ownMs = links.stream().mapToLong(PartitionBatcher::entryMs).sum() / links.size();
     entryMs = ofCallers.stream().mapToLong(Partitions::entryMs).reduce(ownMs, Math::max);
+    usualEntryMs =
+        ofCallers.stream()
+            .mapToLong(Partitions::usualEntryMs)
+            .reduce(UsualEntry.ms(links), Math::max);
     if (entryMs > 0) {
       quickestMs = Math.min((double) entryMs, quickestMs + FORGOTTEN_IN_REVIEW_MS);
     }

@@ -1,15 +1,19 @@
 package squall.server.jobs;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.partitioningBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static squall.server.jobs.Desk.job;
 import static squall.server.jobs.Desk.jobs;
 
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import squall.api.Job;
 import squall.api.SubmitRequest;
+import squall.core.model.JobId;
 import squall.server.FakePartition;
 import squall.server.TestCluster;
 
@@ -81,7 +85,44 @@ class StatusReadsTest {
     assertThat(desk.get(id)).isEqualTo(first);
   }
 
+  @Test
+  void aPartitionThatIsFarBehindHasItsOwnReadsRefusedAndNoOthers() {
+    Desk two = new Desk(new TestCluster(1, 1, 2, TestCluster.DEFAULTS));
+    Map<Boolean, List<String>> bySlow =
+        IntStream.range(0, 400)
+            .mapToObj(_ -> two.submit(job("test")))
+            .collect(partitioningBy(id -> requireNonNull(JobId.parse(id, 2)).partition(2) == 0));
+    List<String> ofSlow = requireNonNull(bySlow.get(true));
+    List<String> ofQuick = requireNonNull(bySlow.get(false));
+    two.cluster.partition(0).setDown(true);
+
+    var early = readTogether(two, ofSlow);
+    two.cluster.advance(1_000);
+    var asInAnElection = readTogether(two, ofSlow);
+    two.cluster.advance(1_000);
+    var late = readTogether(two, ofSlow);
+    var others = readTogether(two, ofQuick);
+    two.cluster.advance(100);
+
+    assertThat(early).noneMatch(CompletableFuture::isDone);
+    assertThat(asInAnElection).noneMatch(CompletableFuture::isDone);
+    assertThat(late).allMatch(CompletableFuture::isCompletedExceptionally);
+    assertThat(late.getFirst().exceptionNow())
+        .hasMessageContainingAll("RESOURCE_EXHAUSTED", "Partition 0 is too far behind");
+    assertThat(others).map(read -> read.resultNow().getId()).isEqualTo(ofQuick);
+
+    two.cluster.partition(0).setDown(false);
+    two.cluster.advance(4_000);
+    assertThat(readTogether(two, ofSlow))
+        .map(read -> two.cluster.await(read).getId())
+        .isEqualTo(ofSlow);
+  }
+
   private List<CompletableFuture<Job>> readTogether(List<String> ids) {
+    return readTogether(desk, ids);
+  }
+
+  private static List<CompletableFuture<Job>> readTogether(Desk desk, List<String> ids) {
     JobsService service = desk.cluster.front(0).jobs();
     return ids.stream().map(id -> desk.cluster.start(service::getJob, Desk.request(id))).toList();
   }

@@ -57,6 +57,7 @@ public final class SharedQueries<Q, A> {
   /** One partition's questions that have yet to leave. */
   private final class Waiting {
     private final int partition;
+    private final OpenQuestions open;
     private final Map<Q, Asked<Q, A>> all = new HashMap<>();
 
     /** Those of the last query, which may have room for more. */
@@ -64,14 +65,19 @@ public final class SharedQueries<Q, A> {
 
     Waiting(int partition) {
       this.partition = partition;
+      open = new OpenQuestions(partitions.loop(), partition);
     }
 
     CompletableFuture<A> add(Q question) {
+      if (open.areTooMany()) {
+        return CompletableFuture.failedFuture(open.refusal());
+      }
       Asked<Q, A> asked = new Asked<>(question, new CompletableFuture<>());
       Asked<Q, A> same = all.putIfAbsent(question, asked);
       if (same != null) {
         return same.answer;
       }
+      open.add();
       if (last.isEmpty() || last.size() == mostInQuery) {
         last = new ArrayList<>();
         last.add(asked);
@@ -83,10 +89,11 @@ public final class SharedQueries<Q, A> {
     }
 
     private void send(List<Asked<Q, A>> together) {
+      long askedMs = partitions.loop().nowMs();
       Calls.whenDone(
           partitions.query(partition, () -> query.apply(close(together))),
-          reply -> answer(together, answers.apply(reply)),
-          failure -> fail(together, failure));
+          reply -> answer(together, answers.apply(reply), askedMs),
+          failure -> fail(together, failure, askedMs));
     }
 
     @SuppressWarnings("ReferenceEquality") // A later list may hold the same questions.
@@ -100,7 +107,8 @@ public final class SharedQueries<Q, A> {
       return questions;
     }
 
-    private void answer(List<Asked<Q, A>> together, List<A> given) {
+    private void answer(List<Asked<Q, A>> together, List<A> given, long askedMs) {
+      open.remove(given.size(), askedMs);
       for (int i = 0; i < given.size(); i++) {
         together.get(i).answer.complete(given.get(i));
       }
@@ -108,9 +116,10 @@ public final class SharedQueries<Q, A> {
     }
 
     /** A job that cannot be described must fail no other caller's read. */
-    private void fail(List<Asked<Q, A>> together, Throwable failure) {
+    private void fail(List<Asked<Q, A>> together, Throwable failure, long askedMs) {
       var _ = close(together);
       if (failure instanceof Refusal || together.size() == 1) {
+        open.remove(together.size(), askedMs);
         together.forEach(asked -> asked.answer.completeExceptionally(failure));
       } else {
         sendEachAlone(together);

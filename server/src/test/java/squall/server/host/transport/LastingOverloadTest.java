@@ -1,7 +1,6 @@
 package squall.server.host.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -11,7 +10,6 @@ import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -117,21 +115,22 @@ class LastingOverloadTest {
     assertThat(readers.hintsMs.getCount()).isZero();
   }
 
-  /** Slow calls keep their places for four times the mean entry. See journal/nine-servers.md. */
   @Test
-  @Tag("known-issue")
   void oneSlowServerHasNoReadsOfOtherPartitionsRefused() {
-    double refused = partOfReadsRefusedBesideASlowServer(entryMsBesideASlowServer());
+    double refused = partOfReadsRefusedBesideASlowServer(entryMsIfSlow(SLOW_ONE_IN));
 
-    assertThatThrownBy(
-            () -> assertThat(refused).as("the part refused").isLessThanOrEqualTo(1.0 / SLOW_ONE_IN))
-        .hasMessageContaining("the part refused");
+    assertThat(refused).as("the part refused").isZero();
   }
 
-  /** What a real front then tells its port. */
-  private static int entryMsBesideASlowServer() {
+  @Test
+  void partitionsThatAreAllSlowCountAsLoad() {
+    assertThat(entryMsIfSlow(1)).isGreaterThanOrEqualTo(SLOW_MS);
+  }
+
+  /** What a real front tells its port while one partition in so many is slow. */
+  private static int entryMsIfSlow(int oneIn) {
     TestCluster cluster = new TestCluster(1, 3, 18, TestCluster.DEFAULTS);
-    for (int partition = 0; partition < 18; partition += SLOW_ONE_IN) {
+    for (int partition = 0; partition < 18; partition += oneIn) {
       cluster.partition(partition).setCommitMs(SLOW_MS);
     }
     for (int i = 0; i < 600; i++) {
