@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import squall.api.ActRequest;
 import squall.api.Job;
 import squall.api.JobState;
 import squall.api.ListActionsRequest;
@@ -57,6 +58,20 @@ class ExportTest {
     assertThat(export("s4qo", file).err()).contains("counted, but not listed");
     assertThat(export("s4qo --allow-missing-lists", file).exitCode()).isZero();
     assertThat(desk.run("delete", "--from=" + file).err()).contains("lacks the list");
+  }
+
+  @Test
+  void aDeleteSaysHowManyCancelledJobsHadStoredTheirFiles() {
+    Job.Builder cancelled = job(2, JobState.JOB_STATE_CANCELLED);
+    cancelled.getLeftAtCancelBuilder().setEpoch(1);
+    cluster.replace("s4qo", cancelled);
+    export("s4qo", file);
+
+    assertThat(desk.run("delete", "--from=" + file).exitCode()).isZero();
+
+    assertThat(cluster.received(ActRequest.class))
+        .map(it -> it.getExported().getLeftAtCancel())
+        .containsExactly(1L);
   }
 
   @Test

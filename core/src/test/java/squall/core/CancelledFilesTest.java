@@ -1,11 +1,9 @@
 package squall.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.core.TestPartition.spec;
 
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import squall.api.KeepLog;
 import squall.api.Lease;
@@ -70,17 +68,18 @@ class CancelledFilesTest {
   }
 
   @Test
-  @Tag("known-issue")
   void anExportFromBeforeTheyCameDeletesNothing() {
     ActOnBatch.Builder delete = ActOnBatch.newBuilder().setBatch(job.batch());
-    delete.setExported(ExportedPart.getDefaultInstance()).getActBuilder().setVerb(Verb.VERB_DELETE);
+    delete.setExported(ExportedPart.newBuilder().setLeftAtCancel(0)).getActBuilder().setVerb(Verb.VERB_DELETE);
     name(log, partition.secret);
     assertThat(isNeeded(log)).isTrue();
 
     var _ = partition.order(Order.newBuilder().setActOnBatch(delete));
 
-    assertThatThrownBy(() -> assertThat(isNeeded(log)).as("the log is kept").isTrue())
-        .hasMessageContaining("the log is kept");
+    assertThat(isNeeded(log)).as("the log is kept").isTrue();
+    delete.getExportedBuilder().setLeftAtCancel(1);
+    var _ = partition.order(Order.newBuilder().setActOnBatch(delete));
+    assertThat(isNeeded(log)).isFalse();
   }
 
   private String logOf(int epoch) {

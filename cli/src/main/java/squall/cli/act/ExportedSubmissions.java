@@ -38,6 +38,9 @@ final class ExportedSubmissions implements ExportFile.Visitor {
   /** Likewise. */
   private final Multiset<String> inDoubt = HashMultiset.create();
 
+  /** Likewise. */
+  private final Multiset<String> leftAtCancel = HashMultiset.create();
+
   private final Multiset<String> failuresBeforeCancel = HashMultiset.create();
   private final Multiset<String> endedBySweep = HashMultiset.create();
   private final SetMultimap<String, String> rerunsOf = LinkedHashMultimap.create();
@@ -89,10 +92,12 @@ final class ExportedSubmissions implements ExportFile.Visitor {
     Exported.Builder exported = Exported.newBuilder().setApiLevel(apiLevel);
     if (!sweeps.containsKey(id)) {
       exported.setWaived(waivers.count(Ids.batchOf(id))).setInDoubt(inDoubt.count(Ids.batchOf(id)));
+      exported.setLeftAtCancel(leftAtCancel.count(Ids.batchOf(id)));
     } else {
       for (String member : Traverser.forTree(this::reruns).breadthFirst(id)) {
         exported.setWaived(exported.getWaived() + waivers.count(member));
         exported.setInDoubt(exported.getInDoubt() + inDoubt.count(member));
+        exported.setLeftAtCancel(exported.getLeftAtCancel() + leftAtCancel.count(member));
         exported.setFailuresBeforeCancel(
             exported.getFailuresBeforeCancel() + failuresBeforeCancel.count(member));
         exported.setMayLackRuns(
@@ -137,8 +142,12 @@ final class ExportedSubmissions implements ExportFile.Visitor {
   @Override
   public void job(Job job) {
     String sweep = Ids.sweepOf(job.getId());
+    String submission = sweep.isEmpty() ? Ids.batchOf(job.getId()) : sweep;
     if (job.hasWaiver() || job.getInDoubt()) {
-      (job.hasWaiver() ? waivers : inDoubt).add(sweep.isEmpty() ? Ids.batchOf(job.getId()) : sweep);
+      (job.hasWaiver() ? waivers : inDoubt).add(submission);
+    }
+    if (job.hasLeftAtCancel()) {
+      leftAtCancel.add(submission);
     }
     if (job.hasFailureBeforeCancel()) {
       failuresBeforeCancel.add(sweep);

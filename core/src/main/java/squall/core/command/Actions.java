@@ -62,7 +62,7 @@ final class Actions {
     if (!batch.queue().startsWith(order.getQueuePrefix())) {
       return reply.setRuling(Ruling.RULING_FORBIDDEN);
     }
-    if (order.hasExported() && !isAsExported(batch, order)) {
+    if (order.hasExported() && (!isAsExported(batch, order) || exportLacksFiles(batch, order))) {
       return reply.setRuling(Ruling.RULING_EXPORT_OUTDATED);
     }
     if (act.getVerb() == Verb.VERB_DELETE && batch.holdsSingles()) {
@@ -113,6 +113,20 @@ final class Actions {
                     .mapToLong(
                         it -> state.families.cancelledAfterFailure(it, it.all()).getCardinality())
                     .sum());
+  }
+
+  /** A cancelled job's files come after its end, and then stay. */
+  private boolean exportLacksFiles(Batch batch, ActOnBatch order) {
+    if (!order.getExported().hasLeftAtCancel()) {
+      return false;
+    }
+    long stored =
+        batch.holdsSingles()
+            ? state.cancelledFiles.count(batch, RoaringBitmap.bitmapOf(order.getIndex()))
+            : state.families.members(batch).stream()
+                .mapToLong(it -> state.cancelledFiles.count(it, it.all()))
+                .sum();
+    return order.getExported().getLeftAtCancel() < stored;
   }
 
   /** To delete such a rerun would change the verdict on a sweep that stays. */

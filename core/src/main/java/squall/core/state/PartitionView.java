@@ -239,6 +239,11 @@ public final class PartitionView {
     return state.cancelledFiles.of(batch, record);
   }
 
+  /** See {@link CancelledFiles#count}. */
+  public int countLeftAtCancel(Batch batch) {
+    return state.cancelledFiles.count(batch, batch.all());
+  }
+
   /** See {@link CancelledFiles#areAwaited}. */
   public boolean awaitsFilesAfterCancel(long batch, int index, int epoch) {
     return batch(batch) != null

@@ -223,11 +223,11 @@ public record Acts(FrontParts parts, Finder finder, OutboxRelay relay) {
     }
     Exported held = export.held();
     ExportedPart.Builder part =
-        ExportedPart.newBuilder().setWaived(held.getWaived()).setInDoubt(held.getInDoubt());
+        ExportedPart.newBuilder().setWaived(held.getWaived()).setInDoubt(held.getInDoubt()).setLeftAtCancel(held.getLeftAtCancel());
     if (!action.target().isSweep()) {
       return completedFuture(act.setExported(part));
     }
-    return Standings.COUNTS
+    return Standings.WITH_FILES_LEFT_AT_CANCEL
         .read(finder, export.sweeps())
         .thenApply(
             found -> {
@@ -240,6 +240,7 @@ public record Acts(FrontParts parts, Finder finder, OutboxRelay relay) {
                     held.getFailuresBeforeCancel()
                         - elsewhere(sweeps, Part::getCancelledAfterFailure));
               }
+              part.setLeftAtCancel(held.getLeftAtCancel() - elsewhere(sweeps, Part::getLeftAtCancel));
               return act.setExported(
                   part.addAllSweeps(export.sweeps())
                       .setWaived(
@@ -334,8 +335,8 @@ public record Acts(FrontParts parts, Finder finder, OutboxRelay relay) {
 
   private static Refusal outdated(Target target) {
     return CONFLICT.because(
-        ("%s was kept, since its export lacks a rerun, a waiver, a late failure or a loss of it,"
-             + " and so may give another verdict. Export it again: squall export %1$s --out FILE")
+        ("%s was kept, since its export lacks a rerun, a waiver, a late failure, a loss or a"
+             + " cancelled job's files that came later. Export it again: squall export %1$s --out FILE")
             .formatted(target.id()));
   }
 
