@@ -8,6 +8,7 @@ import com.google.common.hash.Hashing;
 import com.google.common.hash.HashingInputStream;
 import com.google.common.io.ByteStreams;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.channels.Channels;
 import java.time.DateTimeException;
 import java.time.Duration;
@@ -29,7 +30,14 @@ import squall.client.files.LocalFile;
 public final class CopiedReports {
   private static final int HEAD_BYTES = 8 << 10;
   private static final Pattern TIMESTAMP =
-      Pattern.compile("\\stimestamp=[\"'](\\d{4}-\\d\\d-\\d\\d)[T ](\\d\\d:\\d\\d:\\d\\d)");
+      Pattern.compile("\\stimestamp=[\"'](\\d{4}-\\d\\d-\\d\\d)[T ](\\d\\d):(\\d\\d):(\\d\\d)");
+
+  /** Surefire may write no timestamp. But it tells each JVM when the run began, and lists that. */
+  private static final Pattern START_OF_SUREFIRE =
+      Pattern.compile("\\s(\\d{4}-\\d\\d-\\d\\d)T(\\d\\d)-(\\d\\d)-(\\d\\d)_\\d{3}-jvmRun");
+
+  /** Whole class paths come before it. */
+  private static final int HEAD_BYTES_OF_SUREFIRE = 1 << 20;
 
   /** Allows for the time zone, which few reports name, and for the length of the run. */
   private static final Duration TRUE_WITHIN = Duration.ofDays(1);
@@ -63,7 +71,7 @@ public final class CopiedReports {
       try (var bytes =
           new HashingInputStream(
               Hashing.sha256(), Channels.newInputStream(report.source().open()))) {
-        Optional<LocalDateTime> time = timeIn(new String(bytes.readNBytes(HEAD_BYTES), ISO_8859_1));
+        Optional<LocalDateTime> time = timeIn(bytes);
         if (time.isPresent()) {
           ByteStreams.exhaust(bytes);
           byFingerprint.put(
@@ -82,11 +90,23 @@ public final class CopiedReports {
     return copies;
   }
 
-  private static Optional<LocalDateTime> timeIn(String head) {
-    Matcher stamp = TIMESTAMP.matcher(head);
+  private static Optional<LocalDateTime> timeIn(InputStream report) throws IOException {
+    String head = new String(report.readNBytes(HEAD_BYTES), ISO_8859_1);
+    Optional<LocalDateTime> time = timeBy(TIMESTAMP.matcher(head));
+    if (time.isPresent() || !head.contains("surefire")) {
+      return time;
+    }
+    String more = new String(report.readNBytes(HEAD_BYTES_OF_SUREFIRE - HEAD_BYTES), ISO_8859_1);
+    return timeBy(START_OF_SUREFIRE.matcher(head + more));
+  }
+
+  private static Optional<LocalDateTime> timeBy(Matcher stamp) {
     try {
       return stamp.find()
-          ? Optional.of(LocalDateTime.parse(stamp.group(1) + "T" + stamp.group(2)))
+          ? Optional.of(
+              LocalDateTime.parse(
+                  "%sT%s:%s:%s"
+                      .formatted(stamp.group(1), stamp.group(2), stamp.group(3), stamp.group(4))))
           : Optional.empty();
     } catch (DateTimeException _) {
       return Optional.empty();

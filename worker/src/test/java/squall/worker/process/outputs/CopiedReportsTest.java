@@ -1,7 +1,6 @@
 package squall.worker.process.outputs;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import java.nio.file.Files;
@@ -10,7 +9,6 @@ import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -49,24 +47,20 @@ class CopiedReportsTest extends Bench {
     assertFailedAsACopy(runWith(DATED, copy));
   }
 
-  /** See journal/bugs/copied-surefire-report.md. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 20_000})
+  void soDoesACopyOfSurefiresWhichHasNoTimestamp(int jars) throws Exception {
+    String old = surefires("2024-05-06T11-59-58_123", jars);
+    String copy = "cp old TEST-BootTest.xml; ";
+
+    assertFailedAsACopy(runWith(old, copy));
+    assertThat(runWith(old, copy + "sed -i s/58_123/59_004/ TEST-*").succeeded()).isTrue();
+  }
+
   @Test
-  @Tag("known-issue")
-  void soDoesACopyOfSurefiresWhichHasNoTimestamp() throws Exception {
-    String surefires =
-        """
-        <testsuite version="3.0.2" name="BootTest" time="0.031" tests="1">
-          <properties>
-            <property name="sun.java.command" value="surefirebooter-20240506115958123_3.jar"/>
-          </properties>
-          <testcase name="boot" classname="BootTest" time="0.017"/>
-        </testsuite>
-        """;
-
-    AttemptResult end = runWith(surefires, "cp old TEST-BootTest.xml");
-
-    assertThatThrownBy(() -> assertThat(end.succeeded()).as("passed with no test run").isFalse())
-        .hasMessageContaining("passed with no test run");
+  void surefireWithNoTrueClockMayWriteJustWhatWasExpected() throws Exception {
+    assertThat(runWith(surefires("2020-01-01T00-00-00_000", 1), "cat old > new.xml").succeeded())
+        .isTrue();
   }
 
   @ParameterizedTest
@@ -102,6 +96,21 @@ class CopiedReportsTest extends Bench {
     assertThat(end.output()).contains(".xml is a copy of");
     assertThat(end.stored().getReport().getCounts().getPassed()).isZero();
     assertThat(end.trouble()).isNull();
+  }
+
+  /** As 3.2.5 to 3.6.1 write it, but for the other properties. */
+  private static String surefires(String start, int jars) {
+    return """
+    <testsuite xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance" version="3.0.2" name="BootTest"
+        xsi:noNamespaceSchemaLocation="surefire-test-report.xsd" time="0.031" tests="1">
+      <properties>
+        <property name="java.class.path" value="%s"/>
+        <property name="sun.java.command" value="booter.jar /w/target/surefire %s-jvmRun1 1tmp"/>
+      </properties>
+      <testcase name="boot" classname="BootTest" time="0.017"/>
+    </testsuite>
+    """
+        .formatted("/lib/a.jar:".repeat(jars), start);
   }
 
   private static String report(String attribute) {
