@@ -75,5 +75,11 @@ public final class Frames {
    */
   public static final byte LEADERS = 11;
 
+  /**
+   * From a client, before its first call: its {@link Release#API_LEVEL} as text. Clients of levels
+   * below 5 send none, and a server refuses them the answers that they would misread.
+   */
+  public static final byte API_LEVEL = 12;
+
   private Frames() {}
 }

@@ -48,6 +48,16 @@ class ExportTest {
     assertThat(desk.run("status", "--from=" + file).out()).contains("1 failed");
   }
 
+  /** Servers refuse such a job to a command that does not say its level. */
+  @Test
+  void itHoldsAJobThatIsInDoubt() {
+    cluster.replace("s4qo", job(1, JOB_STATE_SUCCEEDED).setInDoubt(true));
+
+    assertThat(export("s4qo", file).exitCode()).isZero();
+
+    assertThat(file).content().contains("\"inDoubt\":true");
+  }
+
   /** This cluster has no store, and so cannot give the list. */
   @Test
   void aCancelledJobsStoredListCountsAsAResultsDoes() {

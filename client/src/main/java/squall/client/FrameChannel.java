@@ -49,6 +49,7 @@ import org.jspecify.annotations.Nullable;
 import squall.api.Frames;
 import squall.api.Leaders;
 import squall.api.Limits;
+import squall.api.Release;
 
 /**
  * Calls to one server, over one connection in {@link Frames}. The first call makes the connection,
@@ -314,6 +315,9 @@ public final class FrameChannel extends io.grpc.Channel implements AutoCloseable
         socket.pipeline().addFirst(handler);
       }
       write(frame(0, Frames.TOKEN, greeting.token()));
+      if (greeting.protocol().equals(Frames.CLIENT_PROTOCOL)) {
+        write(frame(0, Frames.API_LEVEL, Integer.toString(Release.API_LEVEL)));
+      }
       write(frame(0, Frames.POSITION, Frames.ALL_POSITIONS));
       greeting.keeper().earlier().forEach(kept -> write(frame(0, Frames.POSITION, kept)));
       showPosition();

@@ -70,7 +70,10 @@ class CancelledFilesTest {
   @Test
   void anExportFromBeforeTheyCameDeletesNothing() {
     ActOnBatch.Builder delete = ActOnBatch.newBuilder().setBatch(job.batch());
-    delete.setExported(ExportedPart.newBuilder().setLeftAtCancel(0)).getActBuilder().setVerb(Verb.VERB_DELETE);
+    delete
+        .setExported(ExportedPart.newBuilder().setLeftAtCancel(0))
+        .getActBuilder()
+        .setVerb(Verb.VERB_DELETE);
     name(log, partition.secret);
     assertThat(isNeeded(log)).isTrue();
 

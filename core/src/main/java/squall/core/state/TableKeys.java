@@ -6,8 +6,8 @@ import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
-import java.util.OptionalInt;
 import java.util.Arrays;
+import java.util.OptionalInt;
 import squall.core.proto.LaneEntry;
 import squall.core.proto.WebhookEvent;
 import squall.core.state.batch.Products;
@@ -136,7 +136,9 @@ public final class TableKeys {
     return table('E', 14).putLong(batch).put((byte) 0xff).putInt(index).put((byte) 1).array();
   }
 
-  /** The job's index, if this key from among a batch's last words is one of {@link #leftAtCancel}. */
+  /**
+   * The job's index, if this key from among a batch's last words is one of {@link #leftAtCancel}.
+   */
   public static OptionalInt leftAtCancelBy(byte[] key) {
     return key[key.length - 1] == 1 && key.length == leftAtCancel(0, 0).length
         ? OptionalInt.of(ByteBuffer.wrap(key).getInt(key.length - 1 - Integer.BYTES))

@@ -1,27 +1,32 @@
 package squall.server.jobs;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.server.jobs.Desk.array;
 import static squall.server.jobs.Desk.assertRefused;
 import static squall.server.jobs.Desk.id;
 import static squall.server.jobs.Desk.job;
 
+import com.google.protobuf.Message;
+import io.grpc.Status;
 import java.util.List;
-import org.junit.jupiter.api.Tag;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.ActRequest;
 import squall.api.Exported;
+import squall.api.FollowRequest;
+import squall.api.GetJobsRequest;
 import squall.api.JobCounts;
 import squall.api.JobSpec;
 import squall.api.JobState;
 import squall.api.Lease;
+import squall.api.ListJobsRequest;
 import squall.api.Release;
 import squall.api.ReleaseRequest;
 import squall.api.Selector;
 import squall.api.Verb;
+import squall.server.host.transport.OlderClients;
 
 /** A job skips itself, and then the holder of its lost lease tells that it had failed. */
 class InDoubtTest {
@@ -75,16 +80,37 @@ class InDoubtTest {
     assertThat(passes(Desk.queue("q"))).isTrue();
   }
 
-  /** The command of f2ec0117 is answered, and lacks the fields that tell of the doubt. */
-  @Test
-  @Tag("known-issue")
-  void norDoesAnEarlierCommandPassIt() {
-    String id = desk.submit(test);
-    tellOfFailure(skipAfterALoss());
-    var seen = JobCounts.of(desk.get(id).toBuilder().clearInDoubt().clearSkippedFailure().build());
+  /** The command of f2ec0117 lacks the fields that tell of the doubt. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesAnEarlierCommandPassIt(boolean inASweep) {
+    String id = inASweep ? desk.submit(array("1").setJob(test)) : desk.submit(test);
+    Lease lost = skipAfterALoss();
+    assertThat(readsOfAnEarlierCommand(lost.getJobId())).allMatch(Status::isOk);
 
-    assertThatThrownBy(() -> assertThat(JobCounts.allSucceeded(seen)).as("it passes").isFalse())
-        .hasMessageContaining("it passes");
+    tellOfFailure(lost);
+    assertThat(readsOfAnEarlierCommand(lost.getJobId()))
+        .map(Status::getDescription)
+        .allSatisfy(it -> assertThat(it).contains(lost.getJobId() + " is in doubt", "Upgrade it"));
+
+    desk.waive(id(id), "known");
+    assertThat(readsOfAnEarlierCommand(lost.getJobId())).allMatch(Status::isOk);
+  }
+
+  private List<Status> readsOfAnEarlierCommand(String job) {
+    var some = GetJobsRequest.newBuilder().addIds(job);
+    var list = ListJobsRequest.newBuilder().setSelector(Desk.queue("q"));
+    var follow = FollowRequest.newBuilder().setSelector(Desk.queue("q"));
+    return Stream.<Message>of(
+            desk.call(JobsService::getJob, Desk.request(job)),
+            desk.call(JobsService::getJobs, some.build()),
+            desk.call(JobsService::getJobs, some.setBrief(true).build()),
+            desk.call(JobsService::listJobs, list.build()),
+            desk.call(JobsService::listJobs, list.setEncoded(true).build()),
+            desk.call(JobsService::follow, follow.build()),
+            desk.call(JobsService::follow, follow.setBrief(true).build()))
+        .map(OlderClients::check)
+        .toList();
   }
 
   private Lease skipAfterALoss() {

@@ -57,6 +57,7 @@ final class FrameConnection extends ChannelInboundHandlerAdapter {
   /** Null until its client asks. */
   private @Nullable String toldLeaders;
 
+  private boolean hasSaidItsLevel;
   private boolean toldToAvoid;
   private boolean usedSinceCheck;
   private boolean flushDue;
@@ -257,6 +258,8 @@ final class FrameConnection extends ChannelInboundHandlerAdapter {
         hearPosition(new String(payload, UTF_8));
       } else if (kind == Frames.LEADERS) {
         toldLeaders = requireNonNullElse(toldLeaders, "");
+      } else if (kind == Frames.API_LEVEL) {
+        hasSaidItsLevel = true;
       } else if (kind == Frames.OPEN) {
         open(id, new String(payload, UTF_8), pass);
       } else if (call != null) {
@@ -291,8 +294,13 @@ final class FrameConnection extends ChannelInboundHandlerAdapter {
 
     @Override
     public CompletableFuture<?> reply(Message reply, Runnable sent) {
-      forget(id);
-      write(frame(id, Frames.LAST_MESSAGE, reply), sent);
+      Status refusal = hasSaidItsLevel ? Status.OK : OlderClients.check(reply);
+      if (refusal.isOk()) {
+        forget(id);
+        write(frame(id, Frames.LAST_MESSAGE, reply), sent);
+      } else {
+        end(refusal, new Metadata(), sent);
+      }
       return ENCODED;
     }
 

@@ -223,7 +223,10 @@ public record Acts(FrontParts parts, Finder finder, OutboxRelay relay) {
     }
     Exported held = export.held();
     ExportedPart.Builder part =
-        ExportedPart.newBuilder().setWaived(held.getWaived()).setInDoubt(held.getInDoubt()).setLeftAtCancel(held.getLeftAtCancel());
+        ExportedPart.newBuilder()
+            .setWaived(held.getWaived())
+            .setInDoubt(held.getInDoubt())
+            .setLeftAtCancel(held.getLeftAtCancel());
     if (!action.target().isSweep()) {
       return completedFuture(act.setExported(part));
     }
@@ -240,7 +243,8 @@ public record Acts(FrontParts parts, Finder finder, OutboxRelay relay) {
                     held.getFailuresBeforeCancel()
                         - elsewhere(sweeps, Part::getCancelledAfterFailure));
               }
-              part.setLeftAtCancel(held.getLeftAtCancel() - elsewhere(sweeps, Part::getLeftAtCancel));
+              part.setLeftAtCancel(
+                  held.getLeftAtCancel() - elsewhere(sweeps, Part::getLeftAtCancel));
               return act.setExported(
                   part.addAllSweeps(export.sweeps())
                       .setWaived(
@@ -336,7 +340,8 @@ public record Acts(FrontParts parts, Finder finder, OutboxRelay relay) {
   private static Refusal outdated(Target target) {
     return CONFLICT.because(
         ("%s was kept, since its export lacks a rerun, a waiver, a late failure, a loss or a"
-             + " cancelled job's files that came later. Export it again: squall export %1$s --out FILE")
+             + " cancelled job's files that came later. Export it again: squall export %1$s --out"
+             + " FILE")
             .formatted(target.id()));
   }
 

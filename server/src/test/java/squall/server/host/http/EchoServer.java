@@ -214,7 +214,8 @@ final class EchoServer implements AutoCloseable {
     @Override
     public void getJob(JobRequest request, StreamObserver<Job> caller) {
       String id = request.getId().equals("large") ? "x".repeat(7 << 20) : request.getId();
-      Job job = Job.newBuilder().setId(id).build();
+      Job.Builder found = Job.newBuilder().setId(id);
+      Job job = (id.equals("doubted") ? found.setInDoubt(true) : found).build();
       if (id.equals("slow")) {
         loop.execute(() -> answer(caller, job));
       } else {

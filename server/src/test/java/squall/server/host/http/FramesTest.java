@@ -65,6 +65,20 @@ class FramesTest {
   }
 
   @Test
+  void onlyAClientThatSaysItsLevelGetsAJobInDoubt() throws IOException {
+    JobRequest doubted = JobRequest.newBuilder().setId("doubted").build();
+    try (FrameClient older = new FrameClient(server, CLIENT_PROTOCOL, USER)) {
+      assertThat(older.call(JobsGrpc.getGetJobMethod(), doubted).status().getDescription())
+          .contains("doubted is in doubt", "Upgrade it");
+      assertThat(older.call(JobsGrpc.getGetJobMethod(), READ).status()).isEqualTo(Status.OK);
+    }
+    try (FrameClient client = new FrameClient(server, CLIENT_PROTOCOL, USER)) {
+      client.frame(0, Frames.API_LEVEL, new byte[] {'5'});
+      assertThat(client.call(JobsGrpc.getGetJobMethod(), doubted).status()).isEqualTo(Status.OK);
+    }
+  }
+
+  @Test
   void tokensAndRolesAreCheckedAsOverHttp() throws IOException {
     for (String token : new String[] {"guess", TokenTable.newSecret()}) {
       try (FrameClient stranger = new FrameClient(server, CLIENT_PROTOCOL, token)) {
