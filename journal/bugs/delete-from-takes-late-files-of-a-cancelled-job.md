@@ -5,8 +5,9 @@ Suspected by the model that wrote the one verdict, and shown by a test of the st
 **How it showed.** A running job was cancelled, its worker then named its log, and a delete by an export from before that took the log.
 
 **Cause.** The delete compared counts of waivers, doubts and failures before a cancel. No count covered these files, which may come for an hour.
+Nor did any cover the two other things that come after a job's end: the end of a cancelled job's output, and word of a failure that only makes a pass flaky.
 
-**Fix.** The export states how many jobs had left files, and the delete is refused if there are more. The partition counts them in its table when it is asked (`CancelledFiles.count`).
+**Fix.** The export states how many jobs had any of the three, and the delete is refused if there are more. The partition counts them in its table when it is asked (`Records.countWithLateWords`).
 
 | Not chosen | Why |
 |---|---|
@@ -15,6 +16,7 @@ Suspected by the model that wrote the one verdict, and shown by a test of the st
 
 Files that are still on their way when the delete runs are not waited for. Nobody has been told that they are stored.
 
-**Cost.** Such a delete walks the last words and owed cases between a batch's first and last cancelled jobs, once to read and once more at the sweep's home. Nothing else does more work.
+**Cost.** Such a delete walks the last words and owed cases between a batch's first and last jobs that are cancelled, flaky or in doubt, once to read and once more at the sweep's home. Nothing else does more work.
+An export that is made within seconds of cancelling running jobs must usually be made again.
 
-**Tests.** `CancelledFilesTest.anExportFromBeforeTheyCameDeletesNothing`, `LateFilesTest`, and `ExportTest.aDeleteSaysHowManyCancelledJobsHadStoredTheirFiles`.
+**Tests.** `CancelledFilesTest.anExportFromBeforeTheyCameDeletesNothing`, `OutdatedExportsTest`, and `ExportTest.aDeleteSaysHowManyJobsHadLateWords`.

@@ -14,6 +14,15 @@ public final class JobRecords {
     return job.hasLeftAtCancel() ? job.getLeftAtCancelBuilder() : job.getResultBuilder();
   }
 
+  /** Whether a worker has added to it since its end: a failure, its output's end or its files. */
+  public static boolean hasLateWords(Job job) {
+    return !job.getLateFailure().isEmpty()
+        || job.hasLeftAtCancel()
+        || job.getAttemptsList().stream()
+            .anyMatch(
+                it -> it.getOutcome() == Outcome.OUTCOME_CANCELLED && !it.getDetail().isEmpty());
+  }
+
   /** Where it runs or last ran, or "". A machine that only recorded its result does not count. */
   public static String machine(Job job) {
     if (job.getResult().hasRanOn()) {

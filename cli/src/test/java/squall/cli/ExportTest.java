@@ -1,6 +1,7 @@
 package squall.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static squall.api.JobState.JOB_STATE_CANCELLED;
 import static squall.api.JobState.JOB_STATE_FAILED;
 import static squall.api.JobState.JOB_STATE_RUNNING;
 import static squall.api.JobState.JOB_STATE_SUCCEEDED;
@@ -17,10 +18,12 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.ActRequest;
+import squall.api.Attempt;
 import squall.api.Job;
-import squall.api.JobState;
 import squall.api.ListActionsRequest;
 import squall.api.ListJobsRequest;
+import squall.api.Outcome;
+import squall.api.Result;
 
 /** An export that exits with 0 is a whole record, and harms no other file. */
 @Timeout(60)
@@ -61,7 +64,7 @@ class ExportTest {
   /** This cluster has no store, and so cannot give the list. */
   @Test
   void aCancelledJobsStoredListCountsAsAResultsDoes() {
-    Job.Builder cancelled = job(2, JobState.JOB_STATE_CANCELLED);
+    Job.Builder cancelled = job(2, JOB_STATE_CANCELLED);
     cancelled.getLeftAtCancelBuilder().setFileCount(600).getFileListBuilder().setName("list");
     cluster.replace("s4qo", cancelled);
 
@@ -71,17 +74,23 @@ class ExportTest {
   }
 
   @Test
-  void aDeleteSaysHowManyCancelledJobsHadStoredTheirFiles() {
-    Job.Builder cancelled = job(2, JobState.JOB_STATE_CANCELLED);
-    cancelled.getLeftAtCancelBuilder().setEpoch(1);
-    cluster.replace("s4qo", cancelled);
-    export("s4qo", file);
+  void aDeleteSaysHowManyJobsHadLateWords() {
+    Attempt.Builder cut = Attempt.newBuilder().setOutcome(Outcome.OUTCOME_CANCELLED);
+    cluster.addSweep(
+        "s5qo",
+        "",
+        job(1, JOB_STATE_SUCCEEDED).setFlaky(true).setLateFailure("It had failed."),
+        job(2, JOB_STATE_CANCELLED).setLeftAtCancel(Result.newBuilder().setEpoch(1)),
+        job(3, JOB_STATE_CANCELLED).addAttempts(cut),
+        job(4, JOB_STATE_CANCELLED).addAttempts(cut.setDetail("Terminated")),
+        job(5, JOB_STATE_CANCELLED).addAttempts(cut.setOutcome(Outcome.OUTCOME_RELEASED)));
+    export("s5qo", file);
 
     assertThat(desk.run("delete", "--from=" + file).exitCode()).isZero();
 
     assertThat(cluster.received(ActRequest.class))
-        .map(it -> it.getExported().getLeftAtCancel())
-        .containsExactly(1L);
+        .map(it -> it.getExported().getWithLateWords())
+        .containsExactly(3L);
   }
 
   @Test

@@ -71,7 +71,7 @@ class CancelledFilesTest {
   void anExportFromBeforeTheyCameDeletesNothing() {
     ActOnBatch.Builder delete = ActOnBatch.newBuilder().setBatch(job.batch());
     delete
-        .setExported(ExportedPart.newBuilder().setLeftAtCancel(0))
+        .setExported(ExportedPart.newBuilder().setWithLateWords(0))
         .getActBuilder()
         .setVerb(Verb.VERB_DELETE);
     name(log, partition.secret);
@@ -80,7 +80,7 @@ class CancelledFilesTest {
     var _ = partition.order(Order.newBuilder().setActOnBatch(delete));
 
     assertThat(isNeeded(log)).as("the log is kept").isTrue();
-    delete.getExportedBuilder().setLeftAtCancel(1);
+    delete.getExportedBuilder().setWithLateWords(1);
     var _ = partition.order(Order.newBuilder().setActOnBatch(delete));
     assertThat(isNeeded(log)).isFalse();
   }

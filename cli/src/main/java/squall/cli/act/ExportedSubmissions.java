@@ -39,7 +39,7 @@ final class ExportedSubmissions implements ExportFile.Visitor {
   private final Multiset<String> inDoubt = HashMultiset.create();
 
   /** Likewise. */
-  private final Multiset<String> leftAtCancel = HashMultiset.create();
+  private final Multiset<String> withLateWords = HashMultiset.create();
 
   private final Multiset<String> failuresBeforeCancel = HashMultiset.create();
   private final Multiset<String> endedBySweep = HashMultiset.create();
@@ -92,12 +92,12 @@ final class ExportedSubmissions implements ExportFile.Visitor {
     Exported.Builder exported = Exported.newBuilder().setApiLevel(apiLevel);
     if (!sweeps.containsKey(id)) {
       exported.setWaived(waivers.count(Ids.batchOf(id))).setInDoubt(inDoubt.count(Ids.batchOf(id)));
-      exported.setLeftAtCancel(leftAtCancel.count(Ids.batchOf(id)));
+      exported.setWithLateWords(withLateWords.count(Ids.batchOf(id)));
     } else {
       for (String member : Traverser.forTree(this::reruns).breadthFirst(id)) {
         exported.setWaived(exported.getWaived() + waivers.count(member));
         exported.setInDoubt(exported.getInDoubt() + inDoubt.count(member));
-        exported.setLeftAtCancel(exported.getLeftAtCancel() + leftAtCancel.count(member));
+        exported.setWithLateWords(exported.getWithLateWords() + withLateWords.count(member));
         exported.setFailuresBeforeCancel(
             exported.getFailuresBeforeCancel() + failuresBeforeCancel.count(member));
         exported.setMayLackRuns(
@@ -146,8 +146,8 @@ final class ExportedSubmissions implements ExportFile.Visitor {
     if (job.hasWaiver() || job.getInDoubt()) {
       (job.hasWaiver() ? waivers : inDoubt).add(submission);
     }
-    if (job.hasLeftAtCancel()) {
-      leftAtCancel.add(submission);
+    if (JobRecords.hasLateWords(job)) {
+      withLateWords.add(submission);
     }
     if (job.hasFailureBeforeCancel()) {
       failuresBeforeCancel.add(sweep);

@@ -62,7 +62,8 @@ final class Actions {
     if (!batch.queue().startsWith(order.getQueuePrefix())) {
       return reply.setRuling(Ruling.RULING_FORBIDDEN);
     }
-    if (order.hasExported() && (!isAsExported(batch, order) || exportLacksFiles(batch, order))) {
+    if (order.hasExported()
+        && (!isAsExported(batch, order) || exportLacksLateWords(batch, order))) {
       return reply.setRuling(Ruling.RULING_EXPORT_OUTDATED);
     }
     if (act.getVerb() == Verb.VERB_DELETE && batch.holdsSingles()) {
@@ -115,18 +116,18 @@ final class Actions {
                     .sum());
   }
 
-  /** A cancelled job's files come after its end, and then stay. */
-  private boolean exportLacksFiles(Batch batch, ActOnBatch order) {
-    if (!order.getExported().hasLeftAtCancel()) {
+  /** They come after a job's end, and then stay. */
+  private boolean exportLacksLateWords(Batch batch, ActOnBatch order) {
+    if (!order.getExported().hasWithLateWords()) {
       return false;
     }
     long stored =
         batch.holdsSingles()
-            ? state.cancelledFiles.count(batch, RoaringBitmap.bitmapOf(order.getIndex()))
+            ? state.records.countWithLateWords(batch, RoaringBitmap.bitmapOf(order.getIndex()))
             : state.families.members(batch).stream()
-                .mapToLong(it -> state.cancelledFiles.count(it, it.all()))
+                .mapToLong(it -> state.records.countWithLateWords(it, it.all()))
                 .sum();
-    return order.getExported().getLeftAtCancel() < stored;
+    return order.getExported().getWithLateWords() < stored;
   }
 
   /** To delete such a rerun would change the verdict on a sweep that stays. */

@@ -104,8 +104,8 @@ final class PartsRead extends Read {
       part.setHeader(
           updated(query.getProduct() ? state.wholeHeader(batch) : batch.header(), batch));
     }
-    if (query.getLeftAtCancel()) {
-      part.setLeftAtCancel(state.countLeftAtCancel(batch));
+    if (query.getWithLateWords()) {
+      part.setWithLateWords(state.countWithLateWords(batch));
     }
     if (query.getLateActions() > 0) {
       addLateActions(batch, part);

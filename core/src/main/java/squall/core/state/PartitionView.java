@@ -239,9 +239,8 @@ public final class PartitionView {
     return state.cancelledFiles.of(batch, record);
   }
 
-  /** See {@link CancelledFiles#count}. */
-  public int countLeftAtCancel(Batch batch) {
-    return state.cancelledFiles.count(batch, batch.all());
+  public int countWithLateWords(Batch batch) {
+    return state.records.countWithLateWords(batch, batch.all());
   }
 
   /** See {@link CancelledFiles#areAwaited}. */

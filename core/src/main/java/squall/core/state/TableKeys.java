@@ -137,12 +137,13 @@ public final class TableKeys {
   }
 
   /**
-   * The job's index, if this key from among a batch's last words is one of {@link #leftAtCancel}.
+   * The job's index, for a key among a batch's last words. It is empty for one of {@link #owed}.
    */
-  public static OptionalInt leftAtCancelBy(byte[] key) {
-    return key[key.length - 1] == 1 && key.length == leftAtCancel(0, 0).length
-        ? OptionalInt.of(ByteBuffer.wrap(key).getInt(key.length - 1 - Integer.BYTES))
-        : OptionalInt.empty();
+  public static OptionalInt indexOfLateWords(byte[] key) {
+    int wordsBytes = lastWords(0, 0).length;
+    return key.length > wordsBytes && key[wordsBytes] == 'o'
+        ? OptionalInt.empty()
+        : OptionalInt.of(ByteBuffer.wrap(key).getInt(wordsBytes - Integer.BYTES));
   }
 
   /** The start of the keys of a batch's records. */

@@ -75,6 +75,7 @@ class InDoubtTest {
     Exported.Builder export = Exported.newBuilder().setApiLevel(Release.API_LEVEL);
 
     assertRefused(409, () -> desk.act(delete.setExported(export))).contains("late failure");
+    assertRefused(409, () -> desk.act(delete.setExported(export.setWithLateWords(1))));
     assertThat(desk.act(delete.setExported(export.setInDoubt(1)))).isOne();
     assertThat(isFollowed(desk.submit(job("other").setQueue("q")))).isTrue();
     assertThat(passes(Desk.queue("q"))).isTrue();

@@ -1,7 +1,6 @@
 package squall.core.state.files;
 
 import org.jspecify.annotations.Nullable;
-import org.roaringbitmap.RoaringBitmap;
 import squall.api.StoreNeeds;
 import squall.api.Stored;
 import squall.core.model.Codecs;
@@ -9,7 +8,6 @@ import squall.core.model.Store;
 import squall.core.proto.Ended;
 import squall.core.state.ApplyContext;
 import squall.core.state.TableKeys;
-import squall.core.state.batch.Batch;
 import squall.core.state.running.Started;
 
 /**
@@ -53,27 +51,6 @@ public final class CancelledFiles {
       store.put(TableKeys.leftAtCancel(batch, record.getIndex()), files.toByteArray());
       objects.mayHaveLeftOutputs(batch, record.getIndex());
     }
-  }
-
-  /**
-   * How many of these jobs have left any. It walks what is kept beside the records of the cancelled
-   * ones and of those between them, so it is only for a delete.
-   */
-  public int count(Batch batch, RoaringBitmap among) {
-    RoaringBitmap cancelled = batch.cancelledAmong(among);
-    RoaringBitmap found = new RoaringBitmap();
-    if (!cancelled.isEmpty()) {
-      store.scan(
-          TableKeys.lastWords(batch.id, cancelled.first()),
-          TableKeys.owed(batch.id, cancelled.last()),
-          (key, files) -> {
-            if (files.length > 0) {
-              TableKeys.leftAtCancelBy(key).ifPresent(found::add);
-            }
-            return true;
-          });
-    }
-    return RoaringBitmap.andCardinality(found, cancelled);
   }
 
   /** Null unless its last words have come. */

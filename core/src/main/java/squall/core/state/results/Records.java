@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 import squall.core.model.BatchIds;
 import squall.core.model.Codecs;
 import squall.core.model.Store;
@@ -122,6 +123,31 @@ public final class Records {
   /** For a job that has succeeded, they say what failure was heard of afterwards. */
   public void setLastWords(long batch, int index, String text) {
     store.put(TableKeys.lastWords(batch, index), text.getBytes(UTF_8));
+  }
+
+  /**
+   * How many of these jobs {@link squall.api.JobRecords#hasLateWords}. It walks what is kept beside
+   * their records, so it is only for a delete.
+   */
+  public int countWithLateWords(Batch batch, RoaringBitmap among) {
+    RoaringBitmap possible =
+        RoaringBitmap.or(
+            batch.cancelledAmong(among),
+            RoaringBitmap.and(among, batch.flaky()),
+            RoaringBitmap.and(among, batch.inDoubt()));
+    RoaringBitmap found = new RoaringBitmap();
+    if (!possible.isEmpty()) {
+      store.scan(
+          TableKeys.lastWords(batch.id, possible.first()),
+          TableKeys.owed(batch.id, possible.last()),
+          (key, value) -> {
+            if (value.length > 0) {
+              TableKeys.indexOfLateWords(key).ifPresent(found::add);
+            }
+            return true;
+          });
+    }
+    return RoaringBitmap.andCardinality(found, possible);
   }
 
   /** Empty if none have come. */

@@ -226,11 +226,11 @@ public record Acts(FrontParts parts, Finder finder, OutboxRelay relay) {
         ExportedPart.newBuilder()
             .setWaived(held.getWaived())
             .setInDoubt(held.getInDoubt())
-            .setLeftAtCancel(held.getLeftAtCancel());
+            .setWithLateWords(held.getWithLateWords());
     if (!action.target().isSweep()) {
       return completedFuture(act.setExported(part));
     }
-    return Standings.WITH_FILES_LEFT_AT_CANCEL
+    return Standings.WITH_LATE_WORDS
         .read(finder, export.sweeps())
         .thenApply(
             found -> {
@@ -243,8 +243,8 @@ public record Acts(FrontParts parts, Finder finder, OutboxRelay relay) {
                     held.getFailuresBeforeCancel()
                         - elsewhere(sweeps, Part::getCancelledAfterFailure));
               }
-              part.setLeftAtCancel(
-                  held.getLeftAtCancel() - elsewhere(sweeps, Part::getLeftAtCancel));
+              part.setWithLateWords(
+                  held.getWithLateWords() - elsewhere(sweeps, Part::getWithLateWords));
               return act.setExported(
                   part.addAllSweeps(export.sweeps())
                       .setWaived(
@@ -340,8 +340,8 @@ public record Acts(FrontParts parts, Finder finder, OutboxRelay relay) {
   private static Refusal outdated(Target target) {
     return CONFLICT.because(
         ("%s was kept, since its export lacks a rerun, a waiver, a late failure, a loss or a"
-             + " cancelled job's files that came later. Export it again: squall export %1$s --out"
-             + " FILE")
+                + " cancelled job's output or files. Export it again: squall export %1$s --out"
+                + " FILE")
             .formatted(target.id()));
   }
 

@@ -19,7 +19,7 @@ import squall.server.call.Refusal;
 /** Reads sweeps' counters, with one query for each partition however many sweeps there are. */
 public enum Standings {
   COUNTS(false, false),
-  WITH_FILES_LEFT_AT_CANCEL(false, false),
+  WITH_LATE_WORDS(false, false),
   WITH_HEADER(true, false),
   WITH_DETAIL(true, true);
 
@@ -67,7 +67,7 @@ public enum Standings {
             .computeIfAbsent(partition, _ -> PartsQuery.newBuilder())
             .setHeader(header)
             .setDetail(detail)
-            .setLeftAtCancel(this == WITH_FILES_LEFT_AT_CANCEL)
+            .setWithLateWords(this == WITH_LATE_WORDS)
             .addBatches(sweep);
       }
     }

@@ -12,6 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.ActRequest;
 import squall.api.Exported;
+import squall.api.JobRecords;
 import squall.api.JobSpec;
 import squall.api.KeepLog;
 import squall.api.Lease;
@@ -23,8 +24,8 @@ import squall.api.SubmitRequest;
 import squall.api.Verb;
 import squall.server.jobs.Desk;
 
-/** A delete that goes by an export takes no files that cancelled jobs have stored since. */
-class LateFilesTest {
+/** A delete that goes by an export takes nothing that workers have added to its jobs since. */
+class OutdatedExportsTest {
   private final Depot depot = new Depot();
   private final Desk desk = depot.desk;
   private final JobSpec.Builder test = job("test").setKeepLog(KeepLog.KEEP_LOG_ALWAYS);
@@ -32,12 +33,12 @@ class LateFilesTest {
 
   @ParameterizedTest
   @ValueSource(ints = {9, 1_500})
-  void ofASweep(int size) {
+  void notTheLogsOfASweep(int size) {
     String sweep = desk.submit(array("1-" + size).setJob(test));
     List<Lease> running = depot.leaseAll();
     desk.act(Verb.VERB_CANCEL, id(sweep));
 
-    tell(running.get(1), Stored.newBuilder());
+    tell(running.get(1), "", Stored.newBuilder());
     for (int i = 0; i < size; i += size / 8 + 1) {
       assertThatItsLogOutdatesTheExport(sweep, running.get(i));
     }
@@ -46,7 +47,7 @@ class LateFilesTest {
   }
 
   @Test
-  void ofARerun() {
+  void norThatOfARerun() {
     String sweep = desk.submit(array("1").setJob(test));
     depot.complete(depot.lease(), 1, Stored.newBuilder());
     String rerun = desk.rerun(id(sweep));
@@ -60,7 +61,7 @@ class LateFilesTest {
   }
 
   @Test
-  void ofJobsThatWereSubmittedTogether() {
+  void norThoseOfJobsThatWereSubmittedTogether() {
     List<String> ids = desk.submit(SubmitRequest.newBuilder().addJobs(test).addJobs(test));
     List<Lease> running = depot.leaseAll();
     ids.forEach(it -> desk.act(Verb.VERB_CANCEL, id(it)));
@@ -72,7 +73,7 @@ class LateFilesTest {
   }
 
   @Test
-  void ofSingleJobsWhichGoByTheirOwn() {
+  void norThoseOfSingleJobsWhichGoByTheirOwn() {
     for (int i = 0; i < 12; i++) {
       desk.submit(test);
     }
@@ -84,8 +85,43 @@ class LateFilesTest {
       delete.clearExported();
     }
 
-    delete.getExportedBuilder().setApiLevel(Release.API_LEVEL).setLeftAtCancel(1);
+    delete.getExportedBuilder().setApiLevel(Release.API_LEVEL).setWithLateWords(1);
     running.forEach(it -> assertThat(desk.act(delete.setSelector(id(it.getJobId())))).isOne());
+  }
+
+  @Test
+  void norTheEndOfACancelledJobsOutput() {
+    String id = desk.submit(job("test"));
+    Lease running = depot.lease();
+    desk.act(Verb.VERB_CANCEL, id(id));
+
+    tell(running, "Terminated", Stored.newBuilder());
+
+    assertThatOnlyANewExportDeletes(id);
+  }
+
+  @Test
+  void norWordOfAFailureThatAPassHasAnswered() {
+    String id = desk.submit(job("test"));
+    Lease lost = depot.lease();
+    depot.cluster.advance(60_000);
+    depot.complete(depot.lease(), 0, Stored.newBuilder());
+
+    var word = ReleaseRequest.newBuilder().setId(id).setEpoch(lost.getEpoch());
+    word.setFailedUnheard(true).setExitCode(1);
+    var _ = depot.cluster.refusal(depot.cluster.front(0).leases()::release, word.build());
+
+    assertThat(desk.get(id).getInDoubt()).isFalse();
+    assertThatOnlyANewExportDeletes(id);
+  }
+
+  private void assertThatOnlyANewExportDeletes(String id) {
+    delete.setSelector(id(id)).getExportedBuilder().setApiLevel(Release.API_LEVEL);
+    assertRefused(409, () -> desk.act(delete)).contains("was kept");
+
+    assertThat(JobRecords.hasLateWords(desk.get(id))).isTrue();
+    delete.getExportedBuilder().setWithLateWords(1);
+    assertThat(desk.act(delete)).isOne();
   }
 
   /** It then brings the export up to date. */
@@ -93,16 +129,16 @@ class LateFilesTest {
     Exported.Builder export = delete.setSelector(id(id)).getExportedBuilder();
     export.setApiLevel(Release.API_LEVEL);
     var log = depot.upload(Depot.by(lease), NewObject.newBuilder().setLabel("log"), new byte[9]);
-    tell(lease, Stored.newBuilder().setLog(log));
+    tell(lease, lease.getIndex() % 2 == 0 ? "" : "Terminated", Stored.newBuilder().setLog(log));
 
-    assertRefused(409, () -> desk.act(delete)).contains("files that came later");
+    assertRefused(409, () -> desk.act(delete)).contains("output or files");
     assertThat(desk.get(lease.getJobId()).hasLeftAtCancel()).isTrue();
-    export.setLeftAtCancel(export.getLeftAtCancel() + 1);
+    export.setWithLateWords(export.getWithLateWords() + 1);
   }
 
-  private void tell(Lease lease, Stored.Builder stored) {
+  private void tell(Lease lease, String output, Stored.Builder stored) {
     var words = ReleaseRequest.newBuilder().setId(lease.getJobId()).setEpoch(lease.getEpoch());
-    words.setCancelled(true).setDetail("Terminated").setStored(stored);
+    words.setCancelled(true).setDetail(output).setStored(stored);
     var _ = depot.cluster.refusal(depot.cluster.front(0).leases()::release, words.build());
   }
 }
