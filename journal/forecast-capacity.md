@@ -37,7 +37,7 @@ Three servers and two real workers, with 14 slots, on four cores of a busy machi
 | 975 of 0.5 s among 25 of 8 s | 0.69 to 1.74 | 0.97 to 1.26 |
 | 140 of `sleep 0.1`, four at once | 0.21 at first | 1.00 to 1.15, after first readings of 3.8 and 1.3 |
 
-The bad first readings came from a window of one or two seconds, so it now waits for three. The price is that a sweep whose first results come at once has no forecast for about ten seconds.
+The bad first readings came from a window of one or two seconds, so it now waits for three. The price is that a sweep whose first results come at once has no forecast for about ten seconds. ([It later became seven](bugs/first-forecast-too-hopeful.md).)
 
 ## Stragglers
 

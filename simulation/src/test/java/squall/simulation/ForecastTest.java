@@ -10,6 +10,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import squall.api.Attempt;
 import squall.api.GetSweepRequest;
 import squall.api.Outcome;
+import squall.api.Pace;
 import squall.api.Sweep;
 import squall.simulation.client.Script;
 
@@ -49,6 +50,33 @@ class ForecastTest {
         .allSatisfy(ms -> assertThat((double) ms / tookMs).isBetween(0.9, 1.2));
   }
 
+  /** A small machine is late to lease ahead, and a capped sweep has moments with no lease. */
+  @ParameterizedTest
+  @CsvSource({"1, 0", "2, 0", "3, 0", "4, 0", "4, 4"})
+  void aSweepThatIsShortOfSlotsIsBehindAtEveryLook(int slots, int cap) {
+    Lab lab = new Lab(6);
+    lab.workers(1, slots);
+    String id =
+        lab.submitSweep(
+                6_000 * slots,
+                Script.lasting(1_000),
+                it -> it.getOptionsBuilder().setMaxRunning(cap))
+            .sweep();
+    var request = GetSweepRequest.newBuilder().setId(id).setDetail(true);
+    // It needs 100 minutes, or more with a cap.
+    request.setDeadlineMs(read(lab, id).getSubmittedMs() + 85 * 60_000);
+
+    List<Pace> paces = new ArrayList<>();
+    for (int i = 0; i < 300; i++) {
+      paces.add(read(lab, request.build()).getOutlook().getPace());
+      lab.sim.runFor(100);
+    }
+
+    assertThat(paces.stream().dropWhile(Pace.PACE_UNSPECIFIED::equals).toList())
+        .hasSizeGreaterThan(100)
+        .containsOnly(Pace.PACE_BEHIND);
+  }
+
   @Test
   void leasesThatGoBackUnstartedAreNeitherRequeuesNorSlotTime() {
     Lab lab = new Lab(3);
@@ -70,7 +98,10 @@ class ForecastTest {
   }
 
   private static Sweep read(Lab lab, String id) {
-    var request = GetSweepRequest.newBuilder().setId(id).setDetail(true).build();
+    return read(lab, GetSweepRequest.newBuilder().setId(id).setDetail(true).build());
+  }
+
+  private static Sweep read(Lab lab, GetSweepRequest request) {
     return lab.sim.<Sweep>ask((front, caller) -> front.jobs().getSweep(request, caller)).value();
   }
 }

@@ -20,15 +20,18 @@ public record Capacity(double atOnce, double most, double slotsEach, double more
   /** Partitions' seconds begin at different moments, so the first two of a run are partly empty. */
   private static final int PARTIAL_SECONDS = 2;
 
-  /** Jobs that start and end together make a single second say little. */
-  private static final int LEAST_SECONDS = 3;
+  /**
+   * An attempt counts from the start of its lease. So when a worker begins to lease ahead, one wave
+   * of short jobs counts beside the wave before it, and that must be a small part of the whole.
+   */
+  private static final int LEAST_SECONDS = 7;
 
   /** A few short jobs may leave seconds unused. So many in a row are a pause, as for a hold. */
   private static final int PAUSE_SECONDS = 3;
 
   /**
    * From the slots that the sweep has lately used, which may be far fewer than it has leased. Empty
-   * while no job runs, or while it is too early to tell.
+   * if no job has run for some seconds, or while it is too early to tell.
    *
    * @param parts with their detail
    */
@@ -36,16 +39,20 @@ public record Capacity(double atOnce, double most, double slotsEach, double more
       SweepOrBuilder sweep, List<Part> parts, double newSlotsPerMs) {
     double leased = parts.stream().mapToLong(Part::getRunningSlots).sum();
     OptionalDouble measured = meanSlotsUsed(parts);
+    double slotsEach = slotsEach(sweep, parts);
+    int cap = sweep.getOptions().getMaxRunning();
+    if (leased == 0 && sweep.getQueued() > 0 && measured.isPresent()) {
+      // Jobs that end together leave a moment with no lease, before the next are granted.
+      leased = Math.max(measured.getAsDouble(), cap * slotsEach);
+    }
     boolean mayLeaseAhead = parts.stream().anyMatch(part -> part.getUsage().getTimed() > 0);
-    if (sweep.getRunning() == 0 || leased == 0 || (measured.isEmpty() && mayLeaseAhead)) {
+    if (leased == 0 || (measured.isEmpty() && mayLeaseAhead)) {
       return Optional.empty();
     }
     double settled = parts.stream().mapToLong(Part::getSettledSlots).sum();
     double used = Math.min(leased, Math.max(settled, measured.orElse(leased)));
     long unfinished = (long) sweep.getRunning() + sweep.getQueued();
-    double slotsEach = slotsEach(sweep, parts);
     // A cap counts leases, whether or not they have slots.
-    int cap = sweep.getOptions().getMaxRunning();
     double most = cap == 0 ? unfinished : Math.min(cap * used / leased, (double) unfinished);
     double atOnce = Math.min(used / slotsEach, most);
     boolean hasRoom = sweep.getRunning() < (cap == 0 ? unfinished : Math.min(cap, unfinished));
