@@ -1,5 +1,7 @@
 package squall.server.dispatch;
 
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -36,6 +38,9 @@ public final class Pull {
   static final int STANDING_BYTES = 4 << 20;
 
   static final int LEAST_STANDING_BYTES = 64 << 10;
+
+  /** Machines of a kind share one, which is then quick to hash and to compare. */
+  private static final Interner<Hello> KINDS = Interners.newWeakInterner();
 
   /** Who gets the leases. */
   public interface Taker {
@@ -76,6 +81,7 @@ public final class Pull {
   /** Free room, less what is being granted. An offer that is withdrawn can make it negative. */
   long slots;
 
+  private @Nullable Hello kind;
   private long memoryMib;
   private long suspects;
   private int probes;
@@ -145,7 +151,10 @@ public final class Pull {
 
   /** What its machine has in common with all that can run the same jobs. */
   public Hello kind() {
-    return machine.toBuilder().clearWorker().clearInstance().clearReconnect().build();
+    if (kind == null) {
+      kind = KINDS.intern(machine.toBuilder().clearWorker().clearInstance().clearReconnect().build());
+    }
+    return kind;
   }
 
   public void addRoom(long moreSlots, long moreMemoryMib, long moreSuspects) {

@@ -38,15 +38,7 @@ public final class MissingMachines {
   }
 
   private static CompletableFuture<MachineNames> present(Sessions sessions, Set<String> asked) {
-    Set<String> found = new TreeSet<>();
-    return sessions
-        .visitAlive(
-            session -> {
-              if (asked.contains(session.hello().getWorker())) {
-                found.add(session.hello().getWorker());
-              }
-            })
-        .thenCompose(_ -> answer(found.stream()));
+    return answer(sessions.aliveNamed(asked).map(it -> it.hello().getWorker()).distinct());
   }
 
   public CompletableFuture<List<String>> find() {

@@ -149,7 +149,7 @@ public final class SurveyedMachines implements Machines {
         request.hasInstance()
             ? Stream.ofNullable(
                 sessions.newestOf(MachineIds.of(request.getWorker(), request.getInstance())))
-            : sessions.alive().filter(it -> it.hello().getWorker().equals(request.getWorker()));
+            : sessions.aliveNamed(Set.of(request.getWorker()));
     return Survey.first(
             workers.map(it -> askWorker(it, question)).toList(), tail -> !tail.getAbsent())
         .thenApply(heard -> heard.orElse(Tails.ABSENT));

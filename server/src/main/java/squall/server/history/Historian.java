@@ -88,7 +88,7 @@ public final class Historian {
         .visitAlive(
             session -> {
               session.countInto(counts);
-              prices.accept(session.hello().getPrice());
+              prices.accept(session.price());
             })
         .thenApply(_ -> census.setCounts(counts).setHourlyCost(prices.getSum()).build());
   }

@@ -47,6 +47,7 @@ public final class Session implements Pull.Taker, Credits.Asker {
   /** Of the session that its worker had here when this one began, or 0. */
   long earlierId;
 
+  int placeOnRoll;
   long heardMs;
   boolean pointedAway;
   boolean retired;
@@ -68,6 +69,7 @@ public final class Session implements Pull.Taker, Credits.Asker {
 
   // Copied from its hello and status, or a census would wait for memory several times for each.
   private final int slots;
+  private final double price;
   private int busySlots;
   private boolean quarantined;
   private boolean leaving;
@@ -84,6 +86,7 @@ public final class Session implements Pull.Taker, Credits.Asker {
     this.sessions = sessions;
     this.hello = hello;
     slots = hello.getSlots();
+    price = hello.getPrice();
     pull = Pull.standing(hello, secret, this);
     answers = new Answers(sessions.loop, sessions.partitions.beat(), worker, pull::awaitsGrants);
   }
@@ -103,6 +106,7 @@ public final class Session implements Pull.Taker, Credits.Asker {
       renewedMs = heardMs;
       aliveAtMs = renewal == null ? heardMs : renewal.sentMs();
     }
+    sessions.heard(this);
     if (renewal != null && onRenewal != null) {
       onRenewal.accept(renewal.leases());
       onRenewal = null;
@@ -253,7 +257,7 @@ public final class Session implements Pull.Taker, Credits.Asker {
     }
   }
 
-  private long lapsesAtMs() {
+  long lapsesAtMs() {
     return renewedMs + Math.max(renewEveryMs, renewWithinMs) + slackMs();
   }
 
@@ -388,6 +392,10 @@ public final class Session implements Pull.Taker, Credits.Asker {
 
   public Hello hello() {
     return hello;
+  }
+
+  public double price() {
+    return price;
   }
 
   public WorkerStatus status() {

@@ -1,5 +1,6 @@
 package squall.server.lease;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import squall.platform.Loop;
@@ -13,13 +14,13 @@ final class SessionWalk {
 
   private final Loop loop;
   private final ReadingMark reading;
-  private final Session[] sessions;
+  private final List<Session> sessions;
   private final Consumer<Session> visitor;
   private final CompletableFuture<Integer> done = new CompletableFuture<>();
   private int next;
   private int late;
 
-  SessionWalk(Loop loop, ReadingMark reading, Session[] sessions, Consumer<Session> visitor) {
+  SessionWalk(Loop loop, ReadingMark reading, List<Session> sessions, Consumer<Session> visitor) {
     this.loop = loop;
     this.reading = reading;
     this.sessions = sessions;
@@ -35,9 +36,10 @@ final class SessionWalk {
   private void visitSlice() {
     long heardUntilMs = reading.heardUntilMs();
     try {
-      for (int until = Math.min(sessions.length, next + IN_SLICE); next < until; next++) {
-        if (!sessions[next].isClosed() && sessions[next].isAlive(heardUntilMs)) {
-          visitor.accept(sessions[next]);
+      for (int until = Math.min(sessions.size(), next + IN_SLICE); next < until; next++) {
+        Session session = sessions.get(next);
+        if (!session.isClosed() && session.isAlive(heardUntilMs)) {
+          visitor.accept(session);
         } else {
           late++;
         }
@@ -46,7 +48,7 @@ final class SessionWalk {
       done.completeExceptionally(e);
       return;
     }
-    if (next == sessions.length) {
+    if (next == sessions.size()) {
       done.complete(late);
     } else {
       loop.execute(this::visitSlice);

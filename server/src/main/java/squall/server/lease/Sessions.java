@@ -108,8 +108,10 @@ public final class Sessions {
   /** They lie in an array, so a walk over all need not wait for memory at each. */
   private final Long2ObjectMap<Session> open = new Long2ObjectLinkedOpenHashMap<>();
 
+  private final Roll roll = new Roll();
+
   /** The same, until one comes or goes. Walks that overlap share it. */
-  private Session @Nullable [] listed;
+  private @Nullable List<Session> listed;
 
   private final Map<String, Session> newestByMachine = new HashMap<>();
   private final Queue<Gone> gone = EvictingQueue.create(GONE_KEPT);
@@ -198,19 +200,17 @@ public final class Sessions {
 
   /** Whether such a worker may hold leases, though it is not among those {@link #alive}. */
   public boolean mayMiss(Predicate<Hello> wanted) {
-    long heardUntilMs = reading.heardUntilMs();
     return absentees.mayInclude(wanted)
         || singleLeases.mayBeHeldBy(wanted)
         || acquisitions.stream().anyMatch(call -> call.mayGetJobsFor(wanted))
-        || all()
-            .anyMatch(
-                it -> !it.isAlive(heardUntilMs) && !it.isSafeToStop() && wanted.test(it.hello()));
+        || late().anyMatch(it -> !it.isSafeToStop() && wanted.test(it.hello()));
   }
 
   void add(Session session) {
     session.id = ++lastId;
     session.heardMs = loop.nowMs();
     open.put(session.id, session);
+    roll.add(session, dueMs(session));
     listed = null;
     Session earlier = newestByMachine.put(MachineIds.of(session.hello()), session);
     session.earlierId = earlier == null ? 0 : earlier.id;
@@ -228,8 +228,19 @@ public final class Sessions {
     }
   }
 
+  /** It has been heard from. */
+  void heard(Session session) {
+    roll.setDue(session, dueMs(session));
+  }
+
+  /** After this it has missed a renewal, or has been silent for a whole lease. */
+  private long dueMs(Session session) {
+    return Math.min(session.lapsesAtMs(), session.heardMs + leaseMs);
+  }
+
   void remove(Session session) {
     open.remove(session.id);
+    roll.remove(session);
     listed = null;
     newestByMachine.computeIfPresent(
         MachineIds.of(session.hello()), (_, newest) -> newestWithout(session, newest));
@@ -312,7 +323,12 @@ public final class Sessions {
 
   /** How many are connected, but not {@link #alive}. */
   public int countLate() {
-    return open.size() - (int) alive().count();
+    return (int) late().count();
+  }
+
+  private Stream<Session> late() {
+    long heardUntilMs = reading.heardUntilMs();
+    return roll.dueBefore(heardUntilMs).stream().filter(it -> !it.isAlive(heardUntilMs));
   }
 
   /** Those that have not missed a renewal. */
@@ -321,13 +337,19 @@ public final class Sessions {
     return open.values().stream().filter(session -> session.isAlive(heardUntilMs));
   }
 
+  /** Those of them whose workers have one of these names. */
+  public Stream<Session> aliveNamed(Set<String> names) {
+    long heardUntilMs = reading.heardUntilMs();
+    return roll.named(names).stream().filter(session -> session.isAlive(heardUntilMs));
+  }
+
   /**
    * Shows each that is {@link #alive} to a visitor, and gives how many were not. A large fleet is
    * walked in slices, since all of it would hold up the loop for tens of milliseconds.
    */
   public CompletableFuture<Integer> visitAlive(Consumer<Session> visitor) {
     if (listed == null) {
-      listed = open.values().toArray(Session[]::new);
+      listed = roll.list();
     }
     return new SessionWalk(loop, reading, listed, visitor).start();
   }
@@ -335,10 +357,8 @@ public final class Sessions {
   /** Workers that are silent or have lately left unasked. They may just be at another server. */
   public Stream<String> latelyGone() {
     long now = loop.nowMs();
-    long heardUntilMs = reading.heardUntilMs();
     return Stream.concat(
-        all()
-            .filter(it -> !it.isAlive(heardUntilMs) && !it.retired)
+        late().filter(it -> !it.retired)
             .map(it -> it.hello().getWorker()),
         gone.stream().filter(it -> now - it.atMs < GONE_FOR_MS).map(Gone::worker));
   }
@@ -403,9 +423,7 @@ public final class Sessions {
     }
     long heardUntilMs = reading.heardUntilMs();
     long silentSinceMs = heardUntilMs - leaseMs;
-    List<Session> late =
-        all().filter(it -> it.heardMs < silentSinceMs || !it.isAlive(heardUntilMs)).toList();
-    for (Session session : late) {
+    for (Session session : roll.dueBefore(heardUntilMs)) {
       // A drained machine may be switched off with its stream open.
       noteGone(session);
       if (session.heardMs < silentSinceMs) {
