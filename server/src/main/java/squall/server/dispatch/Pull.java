@@ -152,7 +152,8 @@ public final class Pull {
   /** What its machine has in common with all that can run the same jobs. */
   public Hello kind() {
     if (kind == null) {
-      kind = KINDS.intern(machine.toBuilder().clearWorker().clearInstance().clearReconnect().build());
+      kind =
+          KINDS.intern(machine.toBuilder().clearWorker().clearInstance().clearReconnect().build());
     }
     return kind;
   }

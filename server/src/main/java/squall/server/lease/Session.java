@@ -228,6 +228,7 @@ public final class Session implements Pull.Taker, Credits.Asker {
   }
 
   private void tellPace() {
+    answers.gatherMs = sessions.answersGatherMs();
     if (sessions.renewEveryMs() != renewEveryMs
         || sessions.renewWithinMs() != renewWithinMs
         || sessions.gatherMs() != gatherMs
@@ -237,7 +238,6 @@ public final class Session implements Pull.Taker, Credits.Asker {
       renewWithinMs = sessions.renewWithinMs();
       gatherMs = sessions.gatherMs();
       speedEveryMs = sessions.speedEveryMs();
-      answers.gatherMs = sessions.answersGatherMs();
       (renewEveryChanged ? answers.soon() : answers.next())
           .setRenewEveryMs(renewEveryMs)
           .setRenewWithinMs(renewWithinMs)

@@ -358,8 +358,7 @@ public final class Sessions {
   public Stream<String> latelyGone() {
     long now = loop.nowMs();
     return Stream.concat(
-        late().filter(it -> !it.retired)
-            .map(it -> it.hello().getWorker()),
+        late().filter(it -> !it.retired).map(it -> it.hello().getWorker()),
         gone.stream().filter(it -> now - it.atMs < GONE_FOR_MS).map(Gone::worker));
   }
 

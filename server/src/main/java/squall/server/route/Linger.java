@@ -14,7 +14,10 @@ import squall.platform.Loop;
  * wake-ups and syncs. They follow the wall clock, so that the servers keep them together. The
  * front's loop owns it, but any thread may ask when something leaves.
  *
- * <p>See journal/quiet-links.md.
+ * <p>A large fleet's commands would come in bursts that callers wait behind, so there the
+ * partitions take turns.
+ *
+ * <p>See journal/quiet-links.md and journal/taking-turns.md.
  */
 public final class Linger {
   private static final int SLOWEST_MS = 10;
@@ -23,6 +26,12 @@ public final class Linger {
   private static final int[] PERIODS_MS = {SLOWEST_MS, 5, 2};
 
   private static final int BEATS_FOR_GRANTS = 5;
+
+  /** A large fleet's commands wait for twice as many beats, in which each partition has a turn. */
+  private static final int BEATS_IN_ROUND = 2 * BEATS_FOR_GRANTS;
+
+  /** From this many at a server, their saves take milliseconds to send, sync and apply. */
+  private static final int BUSY_SLOTS_OF_A_LARGE_FLEET = 100_000;
 
   /** Reports wait longer where there are more links, so a server's entries a second stay level. */
   private static final int PARTITIONS_FOR_A_GRANTS_WAIT = 20;
@@ -58,6 +67,7 @@ public final class Linger {
   private static final int JITTER_MS = 1;
 
   private final Loop loop;
+  private final int partitions;
   private final int beatsForReports;
   private final int beatsForCounts;
   private final int manyWorkers;
@@ -74,6 +84,9 @@ public final class Linger {
   private volatile long wallAheadMs;
   private volatile boolean jobsAreShort;
 
+  /** Many workers run so many long jobs that they take turns. */
+  private volatile boolean isLarge;
+
   /** The least time between one partition's hints. It is 0 while there are few enough. */
   private volatile int hintsApartMs;
 
@@ -84,6 +97,7 @@ public final class Linger {
 
   Linger(Loop loop, int partitions, int manyWorkers) {
     this.loop = loop;
+    this.partitions = partitions;
     reviewedMs = loop.nowMs();
     this.manyWorkers = Math.max(1, manyWorkers);
     beatsForCounts = BEATS_FOR_GRANTS * (partitions > PARTITIONS_OF_FEW_SERVERS ? 4 : 2);
@@ -141,6 +155,10 @@ public final class Linger {
     long worthwhileMs = SLOWEST_MS * busySlots / MANY_BUSY_SLOTS;
     long harmlessMs = SLOWEST_MS * jobMs / SHORT_JOB_MS;
     fleetMs = Math.max(crowdMs, periodUpTo(Math.min(worthwhileMs, harmlessMs)));
+    isLarge =
+        crowdMs == SLOWEST_MS
+            && busySlots >= BUSY_SLOTS_OF_A_LARGE_FLEET
+            && harmlessMs >= SLOWEST_MS * BEATS_IN_ROUND / BEATS_FOR_GRANTS;
   }
 
   private static int periodUpTo(long ms) {
@@ -154,12 +172,16 @@ public final class Linger {
 
   /** The longest that a report waits for an entry on a busy link. */
   public int reportsMs() {
-    return fleetMs * beatsForReports;
+    return fleetMs * inWholeRounds(beatsForReports);
+  }
+
+  private int inWholeRounds(int beats) {
+    return isLarge ? Math.ceilDiv(beats, BEATS_IN_ROUND) * BEATS_IN_ROUND : beats;
   }
 
   /** How long a front may go without news of new work, if its entries are likely to bring some. */
   public int newsMs() {
-    return Math.max(hintsApartMs, crowdMs * beatsForReports) * 3 / 2;
+    return Math.max(hintsApartMs, crowdMs * inWholeRounds(beatsForReports)) * 3 / 2;
   }
 
   /** How long other servers' grants and results may go unheard of. It is 0 at a quiet server. */
@@ -206,19 +228,29 @@ public final class Linger {
    * beats, and one that finds its link quiet since the last of those takes the callers' very next.
    * But nobody waits for a renewal.
    */
-  long nextFor(Traffic traffic, long lastSentMs, long nowMs) {
+  long nextFor(Traffic traffic, int partition, long lastSentMs, long nowMs) {
     int everyMs =
         switch (traffic) {
           case SUBMISSIONS, ACTIONS -> callsMs();
           case GRANTS -> grantsMs(nowMs <= hurriedUntilMs ? crowdMs : fleetMs);
           case RENEWALS, RESULTS, CHECKPOINTS, LARGE_CHECKPOINTS -> reportsMs();
         };
-    long soonestMs = traffic == Traffic.RENEWALS ? roundUp(nowMs, everyMs) : next(nowMs);
-    return Math.max(soonestMs, roundUp(lastSentMs + 1, everyMs));
+    int turnMs = turnMs(partition);
+    long soonestMs = traffic == Traffic.RENEWALS ? roundUp(nowMs, everyMs, turnMs) : next(nowMs);
+    return Math.max(soonestMs, roundUp(lastSentMs + 1, everyMs, turnMs));
+  }
+
+  /**
+   * When in a round a partition has its turn. That is on a beat of the callers, whose entry and
+   * sync it then shares, and it is the same at all servers.
+   */
+  private int turnMs(int partition) {
+    int stepMs = Math.max(SLOWEST_MS, callsMs());
+    return isLarge ? SLOWEST_MS * BEATS_IN_ROUND * partition / partitions / stepMs * stepMs : 0;
   }
 
   private int grantsMs(int periodMs) {
-    return jobsAreShort ? periodMs : periodMs * BEATS_FOR_GRANTS;
+    return jobsAreShort ? periodMs : periodMs * inWholeRounds(BEATS_FOR_GRANTS);
   }
 
   /**
@@ -244,6 +276,10 @@ public final class Linger {
   }
 
   private long roundUp(long ms, int everyMs) {
-    return ms + Math.floorMod(-(ms + wallAheadMs), everyMs);
+    return roundUp(ms, everyMs, 0);
+  }
+
+  private long roundUp(long ms, int everyMs, int offsetMs) {
+    return ms + Math.floorMod(offsetMs - (ms + wallAheadMs), everyMs);
   }
 }

@@ -284,7 +284,7 @@ final class PartitionBatcher {
     long dueMs =
         line.bytes() >= WORTHWHILE_BYTES
             ? now
-            : beat.nextFor(line.traffic, lastSentMs, timetable.arrivalMs(now));
+            : beat.nextFor(line.traffic, partition, lastSentMs, timetable.arrivalMs(now));
     long atMs = Math.max(dueMs, pausedUntilMs);
     if (atMs < sendAtMs) {
       sendAtMs = atMs;

@@ -2,6 +2,9 @@ package squall.server.route;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -92,6 +95,40 @@ class LingerTest {
     noteEntries(100, 50);
 
     assertThat(callersBeatMs()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 10, 2", "15, 10, 2", "30, 5, 3"})
+  void aLargeFleetsPartitionsTakeTurnsOnTheCallersBeats(int entryMs, int turns, int mostAtOnce) {
+    world.runFor(1_000);
+    beat.review(5_000, 125_000, 125_000);
+    noteEntries(entryMs, 50);
+
+    Multiset<Long> departures = HashMultiset.create();
+    for (int partition = 0; partition < 12; partition++) {
+      long atMs = beat.nextFor(Traffic.RENEWALS, partition, 0, 1_000);
+      departures.add(atMs);
+      assertThat(beat.next(atMs)).isEqualTo(atMs);
+      for (Traffic kind : List.of(Traffic.RENEWALS, Traffic.CHECKPOINTS, Traffic.GRANTS)) {
+        assertThat(beat.nextFor(kind, partition, atMs, atMs + 1)).isEqualTo(atMs + 100);
+      }
+      assertThat(beat.nextFor(Traffic.SUBMISSIONS, partition, atMs, atMs + 1))
+          .isEqualTo(atMs + callersBeatMs());
+    }
+
+    assertThat(departures.entrySet()).hasSize(turns).allMatch(it -> it.getCount() <= mostAtOnce);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"90000, 0", "125000, 8000", "125000, 50000"})
+  void aSmallerFleetOrOneWithShorterJobsTakesNoTurns(int busySlots, int grantsInSecond) {
+    beat.noteFilled(grantsInSecond);
+    world.runFor(1_000);
+    beat.review(5_000, 125_000, busySlots);
+
+    assertThat(beat.reportsMs()).isEqualTo(50);
+    assertThat(beat.nextFor(Traffic.RENEWALS, 3, 0, 1_000))
+        .isEqualTo(beat.nextFor(Traffic.RENEWALS, 0, 0, 1_000));
   }
 
   private void noteEntries(int tookMs, int times) {
