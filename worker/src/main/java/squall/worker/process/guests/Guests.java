@@ -33,6 +33,10 @@ public final class Guests {
   private final ProcessTree job;
   private final LiveFigures figures;
   private final List<ProcessTree> commands = new ArrayList<>();
+
+  /** Such a process may run, and even have ended the job, before it has a tree. */
+  private final List<Supervisor.Start> starts = new ArrayList<>();
+
   private final CompletableFuture<Boolean> jobGone = new CompletableFuture<>();
   private @Nullable ProcessTree script;
   private @Nullable Runnable afterScript;
@@ -131,7 +135,7 @@ public final class Guests {
       Consumer<ProcessTree.Result> onGone,
       Consumer<Exception> onFailed) {
     Map<String, String> variables = Map.of("SQUALL_PID", String.valueOf(job.commandPid()));
-    var _ =
+    starts.add(
         supervisor.start(
             () -> site.beside(job.folder(), command, variables),
             wiring,
@@ -150,7 +154,7 @@ public final class Guests {
             e -> {
               onFailed.accept(e);
               review();
-            });
+            }));
   }
 
   /**
@@ -158,6 +162,7 @@ public final class Guests {
    */
   public void close() {
     closed = true;
+    starts.forEach(Supervisor.Start::hurry);
     commands.forEach(ProcessTree::kill);
     if (script != null && afterScript != null) {
       site.output.note("the on-timeout script was cut short.");
@@ -179,8 +184,13 @@ public final class Guests {
 
   private void review() {
     commands.removeIf(ProcessTree::isGone);
+    starts.removeIf(Supervisor.Start::isOver);
     Runnable then = afterAll;
-    if (then != null && commands.isEmpty() && script == null && afterScript == null) {
+    if (then != null
+        && starts.isEmpty()
+        && commands.isEmpty()
+        && script == null
+        && afterScript == null) {
       afterAll = null;
       closed = true;
       then.run();

@@ -357,6 +357,10 @@ public final class Supervisor {
       return stopSenders.contains(mark);
     }
 
+    public boolean isOver() {
+      return over;
+    }
+
     /** Gives it up unless it ends soon. */
     public void hurry() {
       if (!over) {
