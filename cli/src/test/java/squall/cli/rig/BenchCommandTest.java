@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import squall.cli.testing.Launcher;
 import squall.cli.testing.Ports;
 
 class BenchCommandTest {
+  /** A benchmark refuses a job's second lease, which an election among starved servers brings. */
   @Test
+  @Tag("alone")
   void everyLifecycleThatItCountsIsOnTheServers() throws IOException {
     JsonNode figures = checkedRun("5s");
     if (figures.get("lifecycles_per_s").asLong() == 0) {
