@@ -16,6 +16,7 @@ A file describes the code of its own time, and its figures are of the commits th
 
 - [MicroRaft, and how much of it](consensus-library.md)
 - [One log for all groups](shared-log.md)
+- [A shorter log](a-shorter-log.md)
 - [A replica cannot trust its disk](restart-rule.md)
 - [A majority of the configured replicas, needed and enough](configured-majority.md). **Partly superseded:** [incarnations](incarnations.md) replaced its tickets
 - [A process restart is a pause](incarnations.md)

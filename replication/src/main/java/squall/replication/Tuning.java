@@ -6,7 +6,7 @@ import static com.google.common.base.Preconditions.checkArgument;
  * Timers and limits. None of them bears on safety.
  *
  * @param replaceMs how long a server may be silent before its replicas are rebuilt on other servers
- * @param logKeepMs how long entries stay in the log, for the machine and for replicas that lag
+ * @param logKeepMs how long entries stay in the log for a replica that lacks them; others go sooner
  * @param logFloorBytes the size below which the log is not trimmed
  * @param logCapBytes the size past which it is trimmed whatever its age; two thirds of the room
  *     that it has on the disk take its place if that is less

@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import squall.platform.KeyValueStore;
 import squall.platform.sim.SimDisk;
 import squall.platform.sim.World;
@@ -422,6 +424,59 @@ class DiskTest {
     for (int i = 0; i < 2000; i++) {
       patient.<Answer>await(done -> patient.propose(leader, 0, 2000, done));
       assertThat(leader.node().counters().logBytes()).isLessThan(forADay.logCapBytes() * 5 / 4);
+    }
+  }
+
+  @Test
+  void whatEveryServerHasLeavesTheLogEarly() {
+    var busy = SimCluster.of(3, 1, 3, Tuning.TINY.withLog(10_000, 4 << 20));
+    Box leader = busy.leader(0);
+    writeSteadily(busy, leader, 10_000);
+    long inAKeep = leader.node().counters().logBytesWritten();
+
+    for (int i = 0; i < 100; i++) {
+      writeSteadily(busy, leader, 200);
+      assertThat(leader.node().counters().logBytes()).isLessThan(inAKeep * 4 / 5);
+    }
+  }
+
+  /** The ledger keeps 64 to 96 commands, which here are those of 6 to 10 s. */
+  @Test
+  void whatTheMachineStillWantsStaysInTheLogForTheWholeTime() {
+    var slow = SimCluster.of(3, 1, 3, Tuning.TINY.withLog(10_000, 4 << 20));
+    Box leader = slow.leader(0);
+    long largest = 0;
+
+    for (int i = 0; i < 300; i++) {
+      slow.propose(leader, 0, 2000, _ -> {});
+      slow.world.runFor(100);
+      largest = Math.max(largest, leader.node().counters().logBytes());
+    }
+
+    assertThat(largest).isGreaterThan(leader.node().counters().logBytesWritten() * 3 / 10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {20_000, 21_000, 22_000, 23_000, 24_000, 25_000})
+  void aServerThatIsAwayForLessThanEntriesAreKeptNeedsNoSnapshot(int beforeMs) {
+    var busy = SimCluster.of(3, 1, 3, Tuning.TINY.withLog(10_000, 4 << 20));
+    Box leader = busy.leader(0);
+    Box away = busy.others(leader).getFirst();
+    writeSteadily(busy, leader, beforeMs);
+
+    away.losePower();
+    writeSteadily(busy, leader, 9_000);
+    away.start();
+    writeSteadily(busy, leader, 5_000);
+
+    assertThat(away.node().caughtUp()).isTrue();
+    assertThat(away.node().counters().snapshotsInstalled()).isZero();
+  }
+
+  private static void writeSteadily(SimCluster on, Box through, int forMs) {
+    for (int ms = 0; ms < forMs; ms += 20) {
+      on.propose(through, 0, 2000, _ -> {});
+      on.world.runFor(20);
     }
   }
 

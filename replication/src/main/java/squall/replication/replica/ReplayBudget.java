@@ -49,9 +49,13 @@ final class ReplayBudget {
   synchronized void saved(long workMs, long nowMs) {
     unflushedMs += workMs;
     if (unflushedMs >= BUDGET_MS && nowMs - flushedAtMs >= FLUSHES_APART_MS) {
-      unflushedMs = 0;
-      flushedAtMs = nowMs;
-      store.flush();
+      flush(nowMs);
     }
+  }
+
+  synchronized void flush(long nowMs) {
+    unflushedMs = 0;
+    flushedAtMs = nowMs;
+    store.flush();
   }
 }

@@ -1,6 +1,8 @@
 package squall.replication.replica;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -43,6 +45,10 @@ public final class Replica {
   private final Recovery recovery;
   private final LongSupplier clockMs;
   private final Runnable onNewLeader;
+
+  /** What each server last said that it had. One that is starting says nothing for a while. */
+  private final Map<String, Long> commits = new HashMap<>();
+
   private Phase phase = Phase.DORMANT;
 
   /** The state that the log's lineage began from, or that this start found. */
@@ -52,6 +58,7 @@ public final class Replica {
   private @Nullable Participant participant;
   private volatile @Nullable Report report;
   private volatile long pinnedSegment = Long.MAX_VALUE;
+  private volatile long lackedSegment = Long.MAX_VALUE;
   private final ReplicaSize size;
 
   /**
@@ -168,6 +175,9 @@ public final class Replica {
   /** A server's pulse has come, and is in the roster. */
   public void heardPulse(String from) {
     Report theirs = context.reportOf(from);
+    if (theirs.getHoldsData()) {
+      commits.put(from, theirs.getCommit());
+    }
     if (phase == Phase.SWITCHING || !recovery.heardPulse(from, theirs)) {
       return;
     }
@@ -212,6 +222,11 @@ public final class Replica {
   /** The oldest segment that a follower will need after its snapshot. Any thread may call. */
   long pinnedSegment() {
     return pinnedSegment;
+  }
+
+  /** The oldest segment from which another replica could catch up. Any thread may call. */
+  long lackedSegment() {
+    return lackedSegment;
   }
 
   ReplicaSize size() {
@@ -366,6 +381,12 @@ public final class Replica {
       participant.describe(next);
     }
     pinnedSegment = leader == null ? Long.MAX_VALUE : leader.pinnedSegment();
+    lackedSegment =
+        context.placement().getServersList().stream()
+            .filter(server -> !server.equals(context.node.self))
+            .mapToLong(server -> log.segmentOf(commits.getOrDefault(server, log.baseIndex()) + 1))
+            .min()
+            .orElse(Long.MAX_VALUE);
     report = phase == Phase.DORMANT ? null : next.build();
   }
 
