@@ -86,6 +86,16 @@ final class Arena {
     return bytes;
   }
 
+  /** Eight bytes from a place among some that lie together, with zeros past their end. */
+  long bigEndian(int address, int length, int from) {
+    byte[] block = block(address);
+    long word = 0;
+    for (int i = from; i < from + Long.BYTES; i++) {
+      word = word << Byte.SIZE | (i < length ? Byte.toUnsignedInt(block[offset(address) + i]) : 0);
+    }
+    return word;
+  }
+
   /** As unsigned bytes. */
   int compare(int address, int length, byte[] other) {
     int from = offset(address);

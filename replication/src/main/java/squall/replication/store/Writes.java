@@ -2,10 +2,12 @@ package squall.replication.store;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -113,8 +115,30 @@ final class Writes {
             .mapToInt(slot -> (int) slot)
             .filter(record -> record != NONE && valueLength(record) != FORGOTTEN)
             .toArray();
-    IntArrays.quickSort(records, this::compare);
-    return records;
+    // Most keys differ in their first two words, which then are all that is read again and again.
+    long[] firsts = new long[records.length];
+    long[] seconds = new long[records.length];
+    for (int i = 0; i < records.length; i++) {
+      firsts[i] = keyWord(records[i], 0);
+      seconds[i] = keyWord(records[i], Long.BYTES);
+    }
+    int[] places = IntStream.range(0, records.length).toArray();
+    LongArrays.radixSortIndirect(places, firsts, seconds, /* stable= */ false);
+    int[] sorted = Arrays.stream(places).map(i -> records[i]).toArray();
+    for (int from = 0, to = 1; from < places.length; to++) {
+      if (to == places.length
+          || firsts[places[to]] != firsts[places[from]]
+          || seconds[places[to]] != seconds[places[from]]) {
+        IntArrays.quickSort(sorted, from, to, this::compare);
+        from = to;
+      }
+    }
+    return sorted;
+  }
+
+  /** Some bytes of a key, with zeros past its end, as a number that sorts as they do. */
+  private long keyWord(int record, int from) {
+    return arena.bigEndian(record + KEY, keyLength(record), from) ^ Long.MIN_VALUE;
   }
 
   /** Leaves it empty, with its memory given back. */
