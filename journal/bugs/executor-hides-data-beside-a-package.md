@@ -6,7 +6,14 @@ Found by a model that tested the latest fixes (sent-2). **Open.** It is the rest
 
 **Cause.** A package's `__file__` leads to its shipped copy, which has nothing beside it.
 
-**What was considered.** No fix was tried, for lack of time. Leading `__file__` home would read the package's data as it is now, and not as it was sent.
-Links to the package's siblings would serve one level, but would also make unshipped modules importable.
+**What was considered.** Nothing was built. By reasoning, each way leaves a false pass, and the first two also break calls that work now.
+
+| Way | What it leaves, or breaks |
+|---|---|
+| Lead `__file__` home, if the package there is unchanged | Calls that write in their package then share one folder. After any edit, the calls that still wait find nothing again |
+| Link the package's siblings beside the copy | `rglob` and `os.walk` follow no link, so a search from above finds nothing. What a call writes beside the package lands on the shared disk |
+| Refuse by name, from an audit hook on searches | `if folder.is_dir()` and child processes raise no event. A folder that the program lacks too would be refused |
+
+The first two also do nothing for a worker with no shared disk. Left to try: the hook, with the names of the package's siblings shipped, so that it refuses only what the program would have found.
 
 **Test.** `test_a_call_finds_the_files_beside_its_package`, which is expected to fail.

@@ -14,6 +14,7 @@ Found by a model that tested the worker's changes. **Open.** The first two forms
 and a false pass is the worse fault.
 The third could be told apart. To list Node's suites as cases would change every such report's counts and comparisons. To keep them as hidden passes needs a new field in saves,
 results and `compare`. Neither was built.
+Nor is a `testsuite` proof of a pass. Node 20 writes the same elements if the parent fails after its subtests, fails as a `todo`, or skips itself after them. The last two pass the run, so they would clear the failure falsely.
 
 **Test.** `ClearingTest.aParentTestOfNodesIsClearedOnceItPassesAsASuite` shows the third (K12), and is expected to fail. The first two are a limit, which
 `anEntryThatIsListedOnlyWhenItFailsIsClearedByNoRun` shows.
