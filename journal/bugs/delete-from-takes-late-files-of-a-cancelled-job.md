@@ -16,7 +16,7 @@ Nor did any cover the two other things that come after a job's end: the end of a
 
 Files that are still on their way when the delete runs are not waited for. Nobody has been told that they are stored.
 
-**Cost.** Such a delete walks the last words and owed cases between a batch's first and last jobs that are cancelled, flaky or in doubt, once to read and once more at the sweep's home. Nothing else does more work.
+**Cost.** Such a delete walks what is kept beside the records of jobs that are cancelled, flaky or in doubt, once to read and once more at the sweep's home. The first version also read the owed cases of the failed jobs between them, which after a bad build could be gigabytes. Nothing else does more work.
 An export that is made within seconds of cancelling running jobs must usually be made again.
 
 **Tests.** `CancelledFilesTest.anExportFromBeforeTheyCameDeletesNothing`, `OutdatedExportsTest`, and `ExportTest.aDeleteSaysHowManyJobsHadLateWords`.

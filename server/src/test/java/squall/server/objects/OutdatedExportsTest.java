@@ -32,14 +32,17 @@ class OutdatedExportsTest {
   private final ActRequest.Builder delete = ActRequest.newBuilder().setVerb(Verb.VERB_DELETE);
 
   @ParameterizedTest
-  @ValueSource(ints = {9, 1_500})
+  @ValueSource(ints = {12, 1_500})
   void notTheLogsOfASweep(int size) {
     String sweep = desk.submit(array("1-" + size).setJob(test));
     List<Lease> running = depot.leaseAll();
+    for (int i = 0; i < size; i += size / 4) {
+      depot.complete(running.get(i + 1), 1, Stored.newBuilder());
+    }
     desk.act(Verb.VERB_CANCEL, id(sweep));
 
-    tell(running.get(1), "", Stored.newBuilder());
-    for (int i = 0; i < size; i += size / 8 + 1) {
+    tell(running.get(2), "", Stored.newBuilder());
+    for (int i = 0; i < size; i += size / 4) {
       assertThatItsLogOutdatesTheExport(sweep, running.get(i));
     }
 

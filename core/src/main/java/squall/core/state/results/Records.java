@@ -136,16 +136,21 @@ public final class Records {
             RoaringBitmap.and(among, batch.flaky()),
             RoaringBitmap.and(among, batch.inDoubt()));
     RoaringBitmap found = new RoaringBitmap();
-    if (!possible.isEmpty()) {
+    // It passes over failed jobs, whose owed cases lie there too and may be many.
+    RoaringBitmap failed = RoaringBitmap.andNot(batch.failed(), possible);
+    for (long from = possible.nextValue(0); from >= 0; ) {
+      long stop = failed.nextValue((int) from);
+      int last = stop < 0 ? possible.last() : (int) possible.previousValue((int) stop);
       store.scan(
-          TableKeys.lastWords(batch.id, possible.first()),
-          TableKeys.owed(batch.id, possible.last()),
+          TableKeys.lastWords(batch.id, (int) from),
+          TableKeys.owed(batch.id, last),
           (key, value) -> {
             if (value.length > 0) {
               TableKeys.indexOfLateWords(key).ifPresent(found::add);
             }
             return true;
           });
+      from = stop < 0 ? -1 : possible.nextValue((int) stop);
     }
     return RoaringBitmap.andCardinality(found, possible);
   }
