@@ -191,8 +191,8 @@ public final class Partition {
     }
   }
 
-  private IntConsumer prefetcher(FlatLeases list) {
-    return state.batches.started().prefetcher(list.count(), list::batch, list::index);
+  private IntConsumer prefetcher(FlatLeases list, boolean onlyToRenew) {
+    return state.batches.started().prefetcher(list.count(), list::batch, list::index, onlyToRenew);
   }
 
   private void addNews(Started job, int position, Replies.Builder replies) {
@@ -218,7 +218,7 @@ public final class Partition {
     FlatLeases renewals = shipment.renewals();
     RenewalDelays delays = new RenewalDelays(shipment);
     int count = renewals.count();
-    IntConsumer prefetch = prefetcher(renewals);
+    IntConsumer prefetch = prefetcher(renewals, /* onlyToRenew= */ true);
     for (int i = 0; i < count; i++) {
       prefetch.accept(i);
       long batch = renewals.batch(i);
@@ -240,7 +240,7 @@ public final class Partition {
 
   private void save(Shipment shipment, boolean answering, Replies.Builder replies) {
     FlatCheckpoints saves = shipment.checkpoints();
-    IntConsumer prefetch = prefetcher(saves);
+    IntConsumer prefetch = prefetcher(saves, /* onlyToRenew= */ false);
     for (int i = 0, offset = shipment.dataOffset(); i < saves.count(); offset += saves.size(i++)) {
       prefetch.accept(i);
       int secret = i < shipment.commands().getSaversCount() ? shipment.commands().getSavers(i) : 0;
@@ -261,7 +261,11 @@ public final class Partition {
         state
             .batches
             .started()
-            .prefetcher(ends.size(), i -> ends.get(i).getBatch(), i -> ends.get(i).getIndex());
+            .prefetcher(
+                ends.size(),
+                i -> ends.get(i).getBatch(),
+                i -> ends.get(i).getIndex(),
+                /* onlyToRenew= */ false);
     for (int i = 0; i < ends.size(); i++) {
       prefetch.accept(i);
       Finish finish = ends.get(i);

@@ -201,7 +201,7 @@ public final class JobTransitions {
   }
 
   private void countSubmitted(Batch batch, int jobs) {
-    queues.change(batch.queue()).unfinished += jobs;
+    queues.changeQueueOf(batch).unfinished += jobs;
     Totals.Builder totals = queues.changeTotals();
     totals.setSubmitted(totals.getSubmitted() + jobs);
   }
@@ -799,7 +799,7 @@ public final class JobTransitions {
     if (batch.hasEnded()) {
       batches.allEnded(batch);
     }
-    QueueState queue = queues.change(batch.queue());
+    QueueState queue = queues.changeQueueOf(batch);
     queue.unfinished -= jobs;
     queues.dropIfIdle(queue);
     Totals.Builder totals = queues.changeTotals();
@@ -814,7 +814,7 @@ public final class JobTransitions {
     running += change;
     job.batch.running += change;
     long slots = (long) change * job.slots();
-    QueueState queue = queues.change(job.batch.queue());
+    QueueState queue = queues.changeQueueOf(job.batch);
     queue.countRunning(change, slots, restored);
     queue.countThings(job.batch.things(job.index), job.slots(), change);
     meter.countRunning(job, queue, change);
@@ -944,7 +944,7 @@ public final class JobTransitions {
       queues.noteSetAside(batch, jobs > 0 || batch.hasSetAside());
       return;
     }
-    Lane lane = queues.change(batch.laneKey(kind));
+    Lane lane = queues.changeLaneOf(batch, kind);
     lane.waiting += jobs;
     lane.room = batch.cap() == 0 ? Integer.MAX_VALUE : Math.max(0, batch.cap() - batch.running);
     if (entry != null) {

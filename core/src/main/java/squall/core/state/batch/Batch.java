@@ -49,6 +49,7 @@ import squall.core.state.failures.OpenReviews;
 import squall.core.state.files.EarlierStores;
 import squall.core.state.queue.Bucket;
 import squall.core.state.queue.PendingQueueActions;
+import squall.core.state.queue.QueueState;
 import squall.core.state.running.SlotIndex;
 import squall.core.state.running.Started;
 import squall.core.state.running.StartedJobs;
@@ -159,6 +160,9 @@ public final class Batch {
   // Its jobs that have been granted and have not ended. Only StartedJobs changes these two.
   public int firstStarted = SlotIndex.NONE;
   public int startedCount;
+
+  /** Only {@link squall.core.state.queue.Queues} uses this. */
+  public @Nullable QueueState lastQueue;
 
   public int running;
   public int ended;
@@ -494,6 +498,13 @@ public final class Batch {
   public LaneKey laneKey(Bucket.Kind kind) {
     boolean usual = !keptApart && earlierStores.neededBy(kind.storedCheckpoint()).isEmpty();
     return usual ? settings().laneKey(kind, this::newLaneKey) : newLaneKey(kind);
+  }
+
+  /** Has {@link #laneKey} give an equal key from now on, in place of the one that it just gave. */
+  public void shareLaneKey(LaneKey given, LaneKey equal) {
+    if (!keptApart) {
+      settings().shareLaneKey(given, equal);
+    }
   }
 
   private LaneKey newLaneKey(Bucket.Kind kind) {

@@ -47,6 +47,13 @@ public final class BatchSettings {
     return laneKey;
   }
 
+  @SuppressWarnings("ReferenceEquality") // Comparing more is what this spares.
+  void shareLaneKey(LaneKey given, LaneKey equal) {
+    if (laneKey == given && given != equal) {
+      laneKey = equal;
+    }
+  }
+
   /** For single jobs: all of their spec that they share, serialized, with the variables last. */
   public ByteString sharedSpec(int priority) {
     JobSpec spec = header.getSpec();

@@ -51,6 +51,9 @@ public final class QueueState {
   /** The entry in which it was last noted as changed. */
   long notedAt;
 
+  /** A later job of that name makes another. */
+  boolean dropped;
+
   QueueState(String name) {
     this.name = name;
     isTeam = TeamKeys.isTeam(name);

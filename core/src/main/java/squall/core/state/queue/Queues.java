@@ -156,14 +156,26 @@ public final class Queues {
       queue.team = TeamKeys.teamOf(name, teams);
       queues.put(name, queue);
     }
+    return changed(queue);
+  }
+
+  /** The same for a batch's queue, which is seldom looked up. */
+  public QueueState changeQueueOf(Batch batch) {
+    if (batch.lastQueue == null || batch.lastQueue.dropped) {
+      batch.lastQueue = change(batch.queue());
+    }
+    return changed(batch.lastQueue);
+  }
+
+  private QueueState changed(QueueState queue) {
     if (queue.notedAt != now.index) {
       queue.notedAt = now.index;
       changedAt = now.index;
-      queueChanges.touch(name, now.index, queues.size());
+      queueChanges.touch(queue.name, now.index, queues.size());
     }
     if (queue.permits != null) {
       newsAt = now.index;
-      changedCapped.add(name);
+      changedCapped.add(queue.name);
     }
     return queue;
   }
@@ -198,7 +210,10 @@ public final class Queues {
 
   public void dropIfIdle(QueueState queue) {
     if (queue.unfinished == 0 && queue.running == 0 && queue.policy == null) {
-      queues.remove(queue.name);
+      QueueState gone = queues.remove(queue.name);
+      if (gone != null) {
+        gone.dropped = true;
+      }
     }
   }
 
@@ -248,6 +263,14 @@ public final class Queues {
       lane = add(StoredLane.newBuilder().setId(++lastLane).setKey(key).build());
     }
     changed(lane);
+    return lane;
+  }
+
+  /** The same for the lane of some of a batch's jobs. Comparing two keys reads all their parts. */
+  public Lane changeLaneOf(Batch batch, Bucket.Kind kind) {
+    LaneKey key = batch.laneKey(kind);
+    Lane lane = change(key);
+    batch.shareLaneKey(key, lane.key);
     return lane;
   }
 

@@ -25,7 +25,7 @@ import squall.core.state.TableKeys;
  * replaced before the log is cut. Only those that outlive their entry are copied to the store.
  */
 public final class Checkpoints {
-  private static final int PAGES_IN_SLICE = 1_024;
+  private static final int GROUPS_IN_SLICE = 1_024;
   private static final int MOVES_IN_SLICE = 512;
 
   private final Store store;
@@ -37,7 +37,7 @@ public final class Checkpoints {
 
   // The move that is under way.
   private long movingThrough;
-  private int nextPage;
+  private int nextGroup;
 
   public Checkpoints(Store store, ApplyContext now, StartedJobs started) {
     this.started = started;
@@ -147,7 +147,7 @@ public final class Checkpoints {
 
   /**
    * Does a slice of that, and returns whether it is all done. Entries may be applied between
-   * slices, since jobs keep their pages and new checkpoints are in later entries.
+   * slices, since jobs keep their rows and new checkpoints are in later entries.
    */
   public boolean moveSome(long throughEntry) {
     if (throughEntry <= movedThrough) {
@@ -155,19 +155,19 @@ public final class Checkpoints {
     }
     if (throughEntry != movingThrough) {
       movingThrough = throughEntry;
-      nextPage = 0;
+      nextGroup = 0;
     }
     List<Started> found = new ArrayList<>();
-    int endPage = Math.min(started.pageCount(), nextPage + PAGES_IN_SLICE);
-    while (nextPage < endPage && found.size() < MOVES_IN_SLICE) {
-      started.page(nextPage++).forEachWithin(Column.CHECKPOINT_ENTRY, 1, throughEntry, found::add);
+    int endGroup = Math.min(started.groupCount(), nextGroup + GROUPS_IN_SLICE);
+    while (nextGroup < endGroup && found.size() < MOVES_IN_SLICE) {
+      started.forEachWithin(nextGroup++, Column.CHECKPOINT_ENTRY, 1, throughEntry, found::add);
     }
     found.forEach(job -> move(job, store::putLater));
-    if (nextPage < started.pageCount()) {
+    if (nextGroup < started.groupCount()) {
       return false;
     }
     movedThrough = Math.min(throughEntry, now.index);
-    nextPage = 0;
+    nextGroup = 0;
     return true;
   }
 

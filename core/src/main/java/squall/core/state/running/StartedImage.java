@@ -13,7 +13,6 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import squall.core.model.Store;
 import squall.core.proto.Image;
 import squall.core.replay.OldStartedImage;
@@ -21,18 +20,16 @@ import squall.core.state.TableKeys;
 import squall.core.state.batch.Batch;
 
 /**
- * The started jobs as the store holds them. Their pages are grouped in chunks, and a chunk is
- * stored as a list of parts: its whole rows, and then what each later save found changed. So saves
- * cost what the jobs did, however often they come. Chunks take turns to be written whole again.
- * Those of a large table are written a few at a time ahead of the save, which adds only what has
- * changed since.
+ * The started jobs as the store holds them. A page is stored as a list of parts: its whole rows,
+ * and then what each later save found changed. So saves cost what the jobs did, however often they
+ * come. Pages take turns to be written whole again. Those of a large table are written a few at a
+ * time ahead of the save, which adds only what has changed since.
  */
 public final class StartedImage {
-  private static final int PAGES_IN_CHUNK = 32;
-  private static final int CHUNKS_IN_SLICE = 4;
+  private static final int PAGES_IN_SLICE = 4;
   private static final int TURNS = 8;
 
-  /** Its deadline, and its share of the chunks whose turn it is. */
+  /** Its deadline, and its share of the pages whose turn it is. */
   private static final int LEAST_BYTES_FOR_A_JOB = 16;
 
   private final Store store;
@@ -41,13 +38,13 @@ public final class StartedImage {
   private final OldStartedImage old;
   private final FastByteArrayOutputStream scratch = new FastByteArrayOutputStream();
 
-  /** By chunk. */
+  /** By page. */
   private final IntArrayList partCounts;
 
   private int turn;
 
-  /** So many chunks have been written ahead of the next save. */
-  private int chunksAhead;
+  /** So many pages have been written ahead of the next save. */
+  private int pagesAhead;
 
   private boolean fromSnapshot;
 
@@ -69,11 +66,10 @@ public final class StartedImage {
   }
 
   public void restore(LongFunction<Batch> batches, Consumer<Started> restored) {
-    for (int chunk = 0; chunk < partCounts.size(); chunk++) {
-      for (StartedPage page : read(chunk)) {
-        started.append(page, batches);
-        page.forEach(restored);
-      }
+    for (int number = 0; number < partCounts.size(); number++) {
+      StartedPage page = read(number);
+      started.append(page, batches);
+      page.forEach(restored);
     }
     old.restore(started, batches, restored);
     fromSnapshot = store.get(TableKeys.CHECKPOINTS_COPIED) != null;
@@ -85,11 +81,11 @@ public final class StartedImage {
 
   /** Writes a slice, and returns whether no more than another is left for the save. */
   public boolean writeAhead() {
-    if (chunks() - chunksAhead <= CHUNKS_IN_SLICE) {
+    if (started.pageCount() - pagesAhead <= PAGES_IN_SLICE) {
       return true;
     }
-    saveChunks(chunksAhead, chunksAhead + CHUNKS_IN_SLICE, 2);
-    chunksAhead += CHUNKS_IN_SLICE;
+    savePages(pagesAhead, pagesAhead + PAGES_IN_SLICE, 2);
+    pagesAhead += PAGES_IN_SLICE;
     return false;
   }
 
@@ -100,8 +96,8 @@ public final class StartedImage {
       store.delete(TableKeys.CHECKPOINTS_COPIED);
       fromSnapshot = false;
     }
-    saveChunks(0, chunks(), 1);
-    chunksAhead = 0;
+    savePages(0, started.pageCount(), 1);
+    pagesAhead = 0;
     turn = (turn + 1) % TURNS;
     while (!partCounts.isEmpty() && partCounts.topInt() == 0) {
       partCounts.popInt();
@@ -114,47 +110,34 @@ public final class StartedImage {
     put.accept(TableKeys.CHECKPOINTS_COPIED, () -> new byte[1]);
   }
 
-  private int chunks() {
-    return Math.ceilDiv(started.pageCount(), PAGES_IN_CHUNK);
-  }
-
-  private void saveChunks(int from, int to, int partsInSave) {
-    partCounts.size(chunks());
-    for (int chunk = from; chunk < to; chunk++) {
-      partCounts.set(chunk, saveChunk(chunk, partsInSave));
+  private void savePages(int from, int to, int partsInSave) {
+    partCounts.size(started.pageCount());
+    for (int number = from; number < to; number++) {
+      partCounts.set(number, savePage(number, partsInSave));
     }
   }
 
-  /** Returns how many parts the chunk then has. */
-  private int saveChunk(int chunk, int partsInSave) {
-    StartedPage[] pages = new StartedPage[PAGES_IN_CHUNK];
-    int jobs = 0;
-    int changed = 0;
-    for (int i = 0; i < pages.length; i++) {
-      pages[i] = started.page(chunk * PAGES_IN_CHUNK + i);
-      jobs += pages[i].size();
-      changed += pages[i].changedJobs();
-    }
-    int before = partCounts.getInt(chunk);
-    boolean hasTurn = before >= TURNS * partsInSave || chunk % TURNS == turn;
-    boolean whole = (hasTurn && chunk >= chunksAhead) || 2 * changed >= jobs;
+  /** Returns how many parts the page then has. */
+  private int savePage(int number, int partsInSave) {
+    StartedPage page = started.page(number);
+    int before = partCounts.getInt(number);
+    boolean hasTurn = before >= TURNS * partsInSave || number % TURNS == turn;
+    boolean whole = (hasTurn && number >= pagesAhead) || 2 * page.changedJobs() >= page.size();
     int parts = whole ? 0 : before;
-    if (jobs > 0) {
-      store.put(TableKeys.startedPart(chunk, parts++), encode(pages, whole));
+    if (!page.isEmpty()) {
+      store.put(TableKeys.startedPart(number, parts++), encode(page, whole));
     }
     for (int unused = parts; unused < before; unused++) {
-      store.delete(TableKeys.startedPart(chunk, unused));
+      store.delete(TableKeys.startedPart(number, unused));
     }
     return parts;
   }
 
-  private byte[] encode(StartedPage[] pages, boolean whole) {
+  private byte[] encode(StartedPage page, boolean whole) {
     scratch.reset();
     try {
       CodedOutputStream out = CodedOutputStream.newInstance(scratch);
-      for (StartedPage page : pages) {
-        page.write(out, whole);
-      }
+      page.write(out, whole);
       out.flush();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -162,19 +145,17 @@ public final class StartedImage {
     return Arrays.copyOf(scratch.array, scratch.length);
   }
 
-  private List<StartedPage> read(int chunk) {
-    List<StartedPage> pages = Stream.generate(StartedPage::new).limit(PAGES_IN_CHUNK).toList();
-    for (int part = 0; part < partCounts.getInt(chunk); part++) {
-      byte[] bytes = Objects.requireNonNull(store.get(TableKeys.startedPart(chunk, part)));
+  private StartedPage read(int number) {
+    StartedPage page = new StartedPage();
+    for (int part = 0; part < partCounts.getInt(number); part++) {
+      byte[] bytes = Objects.requireNonNull(store.get(TableKeys.startedPart(number, part)));
       CodedInputStream in = CodedInputStream.newInstance(bytes);
       try {
-        for (StartedPage page : pages) {
-          page.read(in);
-        }
+        page.read(in);
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
     }
-    return pages;
+    return page;
   }
 }

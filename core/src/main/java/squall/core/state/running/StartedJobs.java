@@ -55,22 +55,23 @@ public final class StartedJobs {
 
   /**
    * For finding a list of jobs in turn: tell the result each place in the list beforehand. Finding
-   * one job waits for memory four times over, so this has the processor fetch many side by side.
+   * one job waits for memory twice over, so this has the processor fetch many side by side.
    */
-  public IntConsumer prefetcher(int count, IntToLongFunction batchAt, IntUnaryOperator indexAt) {
+  public IntConsumer prefetcher(
+      int count, IntToLongFunction batchAt, IntUnaryOperator indexAt, boolean onlyToRenew) {
     return place -> {
       if (place % FETCHED_AT_ONCE == 0) {
         int jobs = Math.min(FETCHED_AT_ONCE, count - place);
         for (int i = 0; i < jobs; i++) {
           fetching[i] = hash(batchAt.applyAsLong(place + i), indexAt.applyAsInt(place + i));
         }
-        fetch(jobs);
+        fetch(jobs, onlyToRenew);
       }
     };
   }
 
   /** Turns hashes into likely slots. Each step has its own loop, so that no read awaits another. */
-  private void fetch(int jobs) {
+  private void fetch(int jobs, boolean onlyToRenew) {
     long sum = 0;
     for (int i = 0; i < jobs; i++) {
       sum += slots.touch(fetching[i]);
@@ -81,10 +82,9 @@ public final class StartedJobs {
       found += fetching[found] == NONE ? 0 : 1;
     }
     for (int i = 0; i < found; i++) {
-      sum += pageOf(fetching[i]).isFull() ? 1 : 0;
-    }
-    for (int i = 0; i < found; i++) {
-      sum += pageOf(fetching[i]).touch(fetching[i] % ROWS);
+      StartedPage page = pageOf(fetching[i]);
+      int row = fetching[i] % ROWS;
+      sum += onlyToRenew ? page.touchLease(row) : page.touchWords(row);
     }
     touched += sum;
   }
@@ -93,7 +93,7 @@ public final class StartedJobs {
   public Started add(Batch batch, int index) {
     int number = fullPages.nextClearBit(0);
     if (number == pages.size()) {
-      grow();
+      pages.add(null);
     }
     StartedPage page = Objects.requireNonNullElseGet(pages.get(number), StartedPage::new);
     pages.set(number, page);
@@ -107,20 +107,16 @@ public final class StartedJobs {
    */
   void append(StartedPage page, LongFunction<Batch> batches) {
     int number = pages.size();
-    grow();
-    pages.set(number, page.isEmpty() ? null : page);
+    pages.add(page.isEmpty() ? null : page);
     fullPages.set(number, page.isFull());
     page.findBatches(batches, row -> list(number * ROWS + row));
   }
 
-  private void grow() {
-    pages.add(null);
-    // Unlike setting their size, this leaves room to grow.
-    next.addElements(next.size(), new int[ROWS]);
-    previous.addElements(previous.size(), new int[ROWS]);
-  }
-
   private Started list(int slot) {
+    while (next.size() <= slot) {
+      next.add(NONE);
+      previous.add(NONE);
+    }
     Started job = job(slot);
     slots.add(hash(job.batch.id, job.index), slot);
     link(job.batch, slot, job.batch.firstStarted);
@@ -164,7 +160,32 @@ public final class StartedJobs {
 
   /** Visits the jobs whose number in a column is from {@code least} to {@code most}. */
   public void forEachWithin(Column column, long least, long most, Consumer<Started> visitor) {
-    forEachPage(page -> page.forEachWithin(column, least, most, visitor));
+    for (int group = 0; group < groupCount(); group++) {
+      forEachWithin(group, column, least, most, visitor);
+    }
+  }
+
+  /** The same in one group of rows. */
+  void forEachWithin(int group, Column column, long least, long most, Consumer<Started> visitor) {
+    page(group / StartedPage.GROUPS)
+        .forEachWithin(group % StartedPage.GROUPS, column, least, most, visitor);
+  }
+
+  /** The groups from 0 up to this hold all the jobs. */
+  int groupCount() {
+    return Math.ceilDiv(next.size(), ROWS / StartedPage.GROUPS);
+  }
+
+  /** Visits those whose attempt has freed its slots. It reads no others. */
+  public void forEachWithRunTime(Consumer<Started> visitor) {
+    forEachPage(page -> page.forEachWithRunTime(visitor));
+  }
+
+  /**
+   * Visits those whose last attempt began later. It reads few others while that time only grows.
+   */
+  public void forEachBegunAfter(long clockMs, Consumer<Started> visitor) {
+    forEachPage(page -> page.forEachBegunAfter(clockMs, visitor));
   }
 
   /** The pages from 0 up to this hold all the jobs. */

@@ -27,7 +27,6 @@ import squall.core.state.batch.Batches;
 import squall.core.state.queue.QueueState;
 import squall.core.state.queue.Queues;
 import squall.core.state.running.AttemptClock;
-import squall.core.state.running.Column;
 import squall.core.state.running.Started;
 import squall.core.state.running.StartedJobs;
 
@@ -154,7 +153,7 @@ public final class SlotMeter {
         own[by].charge(job, ranMs, isLost(job, outcome));
       }
       if (!known.atLeast()) {
-        countUnused(queues.change(job.batch.queue()), job, unusedMs(job, ranMs));
+        countUnused(queues.changeQueueOf(job.batch), job, unusedMs(job, ranMs));
       }
       if (job.batch.usage != null && now.format >= 11) {
         job.batch.usage.addCost(
@@ -257,15 +256,8 @@ public final class SlotMeter {
             visitor.accept(job, Math.max(job.startedClockMs(), Math.min(endMs, untilMs)) - untilMs);
           }
         };
-    started.forEachWithin(
-        Column.STARTED_CLOCK_MS,
-        untilMs + 1,
-        Long.MAX_VALUE,
-        job -> heldUntil.accept(job, untilMs));
-    started.forEachWithin(
-        Column.RAN_MS,
-        1,
-        Long.MAX_VALUE,
+    started.forEachBegunAfter(untilMs, job -> heldUntil.accept(job, untilMs));
+    started.forEachWithRunTime(
         job -> {
           if (job.startedClockMs() <= untilMs) {
             heldUntil.accept(job, job.startedClockMs() + job.ranMs());

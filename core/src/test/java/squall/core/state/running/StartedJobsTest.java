@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import squall.api.Attempt;
@@ -83,6 +85,41 @@ final class StartedJobsTest {
     image.save(0);
 
     assertThat(store.bytes() - aheadBytes).isLessThan(aheadBytes / 2);
+  }
+
+  @Test
+  void jobsAreFoundByTheirStartTheirRunTimeAndTheirShipmentAcrossChangesAndRestarts() {
+    for (int round = 0; round < 60; round++) {
+      changeAtRandom(2_000, 70);
+      List<Started> all = batches.stream().flatMap(batch -> batch.started().stream()).toList();
+      for (Started job : all) {
+        if (random.nextInt(10) == 0) {
+          job.set(Column.STARTED_CLOCK_MS, random.nextInt(10));
+          job.set(Column.RAN_MS, random.nextInt(2));
+          job.set(Column.SHIPMENT, random.nextInt(3));
+        }
+      }
+      long afterMs = random.nextInt(-1, 10);
+
+      assertVisits(
+          visitor -> table.forEachBegunAfter(afterMs, visitor),
+          job -> job.startedClockMs() > afterMs);
+      assertVisits(table::forEachWithRunTime, job -> job.ranMs() > 0);
+      assertVisits(
+          visitor -> table.forEachShippedIn(2, visitor), job -> job.get(Column.SHIPMENT) == 2);
+      if (random.nextInt(4) == 0) {
+        image.save(0);
+        restart();
+      }
+    }
+  }
+
+  private void assertVisits(Consumer<Consumer<Started>> search, Predicate<Started> wanted) {
+    Map<JobId, StoredStarted> visited = new HashMap<>();
+    search.accept(job -> note(visited, job));
+    Map<JobId, StoredStarted> all = new HashMap<>();
+    batches.forEach(batch -> batch.started().stream().filter(wanted).forEach(it -> note(all, it)));
+    assertThat(visited).isEqualTo(all);
   }
 
   @Test
