@@ -29,6 +29,17 @@ final class Applier implements ReplicatedStateMachine.CommandLog {
   /** And while one is being prepared, whose own bytes are most of that. */
   private static final int BUFFERS_WHILE_PREPARING = 8;
 
+  /** A follower lets entries gather for so long, or up to so many bytes. */
+  private static final long GATHER_MS = 200;
+
+  private static final long GATHER_BYTES = 4 << 20;
+
+  /** But only after a period with so many. */
+  private static final int BUSY_ENTRIES = 8;
+
+  /** Sets each group's periods apart from the others'. */
+  private static final long STAGGER_MS = 77;
+
   /** The leader, which waits for entries. */
   interface Audience {
     boolean wantsAnswer(long index);
@@ -56,6 +67,9 @@ final class Applier implements ReplicatedStateMachine.CommandLog {
   private long lastSaveMs;
   private long preparingMs;
   private long savedAtMs = Long.MIN_VALUE / 2;
+  private long lastPeriod = Long.MIN_VALUE;
+  private long commitAtPeriod;
+  private boolean busy;
   private boolean due;
   private boolean closed;
   private int pauses;
@@ -119,7 +133,28 @@ final class Applier implements ReplicatedStateMachine.CommandLog {
     wake();
   }
 
+  /**
+   * Nobody waits for a follower's entries, and a run of them costs far less than each by itself,
+   * since they find each other's code and data in the processor's caches. So a busy one begins a
+   * run in each period, and this must be called now and then. See journal/cheaper-applying.md.
+   */
   void wake() {
+    if (due || applied >= log.commit()) {
+      return;
+    }
+    long period = Math.floorDiv(context.loop.nowMs() + STAGGER_MS * context.group, GATHER_MS);
+    boolean isNew = period != lastPeriod;
+    if (isNew) {
+      busy = period == lastPeriod + 1 && log.commit() - commitAtPeriod >= BUSY_ENTRIES;
+      lastPeriod = period;
+      commitAtPeriod = log.commit();
+    }
+    if (isNew || !busy || audience != null || backlogBytes() >= GATHER_BYTES) {
+      joinLine();
+    }
+  }
+
+  private void joinLine() {
     if (!due && applied < log.commit()) {
       due = true;
       context.turns.add(this);
@@ -199,7 +234,7 @@ final class Applier implements ReplicatedStateMachine.CommandLog {
         break;
       }
       if (usedBytes >= limitBytes) {
-        wake();
+        joinLine();
         break;
       }
       StoredEntry entry = log.entry(applied + 1);
@@ -263,7 +298,7 @@ final class Applier implements ReplicatedStateMachine.CommandLog {
         () -> {
           keyspace.thaw();
           context.node.blockedSinceMs.remove(this);
-          wake();
+          joinLine();
         });
   }
 

@@ -138,6 +138,7 @@ public final class Replica {
       beginPolling();
     }
     if (applier != null) {
+      applier.wake();
       applier.saveIfDue();
       recovery.compareState(applier.machine().fingerprint());
     }
