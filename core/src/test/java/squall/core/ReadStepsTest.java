@@ -6,9 +6,11 @@ import static squall.core.TestPartition.spec;
 import static squall.core.TestPartition.sweep;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.roaringbitmap.RoaringBitmap;
@@ -16,6 +18,7 @@ import squall.api.Counts;
 import squall.api.Job;
 import squall.api.JobCounts;
 import squall.api.JobState;
+import squall.api.Lease;
 import squall.api.Verb;
 import squall.core.model.Codecs;
 import squall.core.proto.Act;
@@ -89,6 +92,46 @@ class ReadStepsTest {
     } while (!reply.getCaughtUp());
 
     assertThat(pieces).hasSize(6_101).isEqualTo(whole);
+  }
+
+  @Test
+  void followersOfQueuesGetTheirOwnJobsAndPassOthersInFewSteps() {
+    partition.act(sweep, Act.newBuilder().setVerb(Verb.VERB_CANCEL));
+    long from = partition.query(Query.newBuilder().setFollow(follow("", -1))).getPosition();
+    for (int queue = 0; queue < 30; queue++) {
+      partition.submit(jobs(spec().setQueue("q" + queue), 50));
+    }
+    List<Lease> leases = new ArrayList<>(partition.lease(1_500));
+    Collections.shuffle(leases, random);
+    leases.forEach(lease -> partition.complete(lease, 0, ""));
+
+    for (int queue = 0; queue < 30; queue++) {
+      String name = "q" + queue;
+      long position = from + random.nextInt(700);
+      List<Job> all =
+          partition.query(Query.newBuilder().setFollow(follow("", position))).getJobsList();
+      FollowQuery.Builder follow = follow(name, position);
+      List<Job> pieces = new ArrayList<>();
+      QueryReply reply;
+      do {
+        reply = stoppedEarly(Query.newBuilder().setFollow(follow));
+        pieces.addAll(reply.getJobsList());
+        follow.setPosition(reply.getPosition());
+      } while (!reply.getCaughtUp());
+
+      assertThat(pieces)
+          .isNotEmpty()
+          .isEqualTo(all.stream().filter(job -> job.getSpec().getQueue().equals(name)).toList());
+    }
+    var _ = partition.read(Query.newBuilder().setFollow(follow("q0", from))).finish();
+    Read again = partition.read(Query.newBuilder().setFollow(follow("q1", from)));
+    assertThat(Stream.generate(again::step).takeWhile(more -> more).count()).isLessThan(600);
+  }
+
+  private static FollowQuery.Builder follow(String queue, long position) {
+    return FollowQuery.newBuilder()
+        .setScope(Scope.newBuilder().setQueue(queue))
+        .setPosition(position);
   }
 
   @Test

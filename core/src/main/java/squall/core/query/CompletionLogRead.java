@@ -81,7 +81,7 @@ final class CompletionLogRead extends Read {
       unlisted = !given && state.pendingCancels(queue).anyMatch(entry -> entry > endedAfter);
       position = position == 0 && !given && !queue.isEmpty() ? firstPosition(queue) : position;
     }
-    runs = given ? query.getRunsList().iterator() : state.journalRuns(position);
+    runs = given ? query.getRunsList().iterator() : state.journalRuns(position, scope);
     reply.setBranchTag(Branches.tag(state.now().branch()));
   }
 

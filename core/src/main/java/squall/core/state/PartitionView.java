@@ -37,6 +37,7 @@ import squall.core.proto.OrderReply;
 import squall.core.proto.OutboxQuery;
 import squall.core.proto.OutboxState;
 import squall.core.proto.PlacedRun;
+import squall.core.proto.Scope;
 import squall.core.proto.Spending;
 import squall.core.proto.Staged;
 import squall.core.proto.SweepsQuery;
@@ -397,7 +398,12 @@ public final class PartitionView {
   }
 
   public Iterator<PlacedRun> journalRuns(long position) {
-    return state.completions.runs(position);
+    return journalRuns(position, Scope.getDefaultInstance());
+  }
+
+  /** Runs outside the scope may be left out. */
+  public Iterator<PlacedRun> journalRuns(long position, Scope scope) {
+    return state.completions.runs(position, scope);
   }
 
   public Iterator<Integer> journalIndexes(PlacedRun run, long position) {

@@ -152,7 +152,12 @@ public final class State {
     queues = new Queues(store, now, image);
     timers = new Timers(batches.started(), now);
     meter = new SlotMeter(store, now, queues, batches, image);
-    completions = new CompletionLog(store, image.getTotals().getEnded() - image.getUnlisted());
+    completions =
+        new CompletionLog(
+            store,
+            batches,
+            image.getTotals().getEnded() - image.getUnlisted(),
+            Footprints.cacheBytes(partitions));
     pruner = new CompletionLogPruner(store, completions, image.getPruning());
     checkpoints = new Checkpoints(store, now, batches.started());
     attempts = new Attempts(store, now);

@@ -12,7 +12,10 @@ import squall.core.model.Store;
 import squall.core.proto.JournalBlock;
 import squall.core.proto.JournalRun;
 import squall.core.proto.PlacedRun;
+import squall.core.proto.Scope;
 import squall.core.state.TableKeys;
+import squall.core.state.batch.Batch;
+import squall.core.state.batch.Batches;
 
 /**
  * The order in which jobs ended, a few bytes for each, so that a client can follow results from a
@@ -28,11 +31,15 @@ public final class CompletionLog {
   static final int JOBS_IN_LIST = 16;
 
   private final Store store;
+  private final Batches batches;
+  private final RecentBlocks recent;
   private JournalBlock.Builder open;
   private JournalRun.Builder run = JournalRun.newBuilder();
   private long end;
 
-  public CompletionLog(Store store, long end) {
+  public CompletionLog(Store store, Batches batches, long end, long cacheBytes) {
+    this.batches = batches;
+    recent = new RecentBlocks(store, cacheBytes);
     this.store = store;
     this.end = end;
     open = JournalBlock.newBuilder().setFirstPosition(end);
@@ -91,9 +98,23 @@ public final class CompletionLog {
     }
   }
 
-  /** The runs from the one that holds a position to the present end. Jobs may end meanwhile. */
-  public Iterator<PlacedRun> runs(long position) {
-    return new Runs(position, end);
+  /**
+   * The runs from the one that holds a position to the present end. Those outside the scope's batch
+   * or queue may be left out. Jobs may end meanwhile.
+   */
+  public Iterator<PlacedRun> runs(long position, Scope scope) {
+    return new Runs(position, end, scope);
+  }
+
+  static int jobsIn(JournalRun run) {
+    return run.getBitmap().isEmpty()
+        ? run.getIndexesCount()
+        : Codecs.bitmap(run.getBitmap()).getCardinality();
+  }
+
+  private String queueOf(long id) {
+    Batch batch = batches.find(id);
+    return batch == null ? "" : batch.queue();
   }
 
   /** The jobs of a run from a position on. A run may hold a whole sweep, so they are not copied. */
@@ -105,7 +126,8 @@ public final class CompletionLog {
     }
     if (given.getBitmap().isEmpty()) {
       // Another replica may have cut its runs elsewhere.
-      Iterator<PlacedRun> own = new Runs(position, placed.getPosition() + placed.getJobs());
+      Iterator<PlacedRun> own =
+          new Runs(position, placed.getPosition() + placed.getJobs(), Scope.getDefaultInstance());
       return Iterators.concat(
           Iterators.transform(own, run -> indexes(run, Math.max(position, run.getPosition()))));
     }
@@ -115,44 +137,58 @@ public final class CompletionLog {
   }
 
   private final class Runs extends AbstractIterator<PlacedRun> {
-    private final long from;
     private final long to;
-    private Iterator<JournalRun> block = Collections.emptyIterator();
+    private final Scope scope;
 
-    /** The position of the block's next run. */
+    /** The first position that is yet to be passed. */
+    private long wanted;
+
+    private @Nullable StoredRuns stored;
+
+    // What is left of a copy of the open block, and the position of its next run.
+    private Iterator<JournalRun> unstored = Collections.emptyIterator();
     private long next;
 
-    Runs(long from, long to) {
-      this.from = from;
+    Runs(long from, long to, Scope scope) {
       this.to = to;
-      next = from;
+      this.scope = scope;
+      wanted = from;
     }
 
     @Override
     protected @Nullable PlacedRun computeNext() {
-      long wanted = Math.max(from, next);
-      while (wanted < to) {
-        if (!block.hasNext()) {
-          read(wanted, this::load);
-        }
-        JournalRun found = block.next();
-        long start = next;
-        next +=
-            found.getBitmap().isEmpty()
-                ? found.getIndexesCount()
-                : Codecs.bitmap(found.getBitmap()).getCardinality();
-        if (next > wanted) {
-          int jobs = (int) (Math.min(next, to) - start);
-          return PlacedRun.newBuilder().setPosition(start).setJobs(jobs).setRun(found).build();
-        }
+      if (wanted >= to) {
+        return endOfData();
       }
-      return endOfData();
+      boolean isStored = !unstored.hasNext() && wanted < open.getFirstPosition();
+      PlacedRun.Builder run = isStored ? nextStored() : nextUnstored();
+      wanted = Math.min(to, run.getPosition() + run.getJobs());
+      return run.getPosition() >= to
+          ? endOfData()
+          : run.setJobs((int) (wanted - run.getPosition())).build();
     }
 
-    private boolean load(JournalBlock loaded) {
-      block = loaded.getRunsList().iterator();
-      next = loaded.getFirstPosition();
-      return false;
+    private PlacedRun.Builder nextStored() {
+      if (stored == null || wanted >= stored.end()) {
+        stored = recent.holding(wanted);
+      }
+      return stored.next(wanted, scope, CompletionLog.this::queueOf);
+    }
+
+    private PlacedRun.Builder nextUnstored() {
+      if (!unstored.hasNext()) {
+        closeRun();
+        unstored = open.build().getRunsList().iterator();
+        next = open.getFirstPosition();
+      }
+      while (true) {
+        JournalRun found = unstored.next();
+        int jobs = jobsIn(found);
+        next += jobs;
+        if (next > wanted) {
+          return PlacedRun.newBuilder().setPosition(next - jobs).setJobs(jobs).setRun(found);
+        }
+      }
     }
   }
 
