@@ -2,10 +2,12 @@ package squall.replication.routing;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import squall.replication.wire.CommitPosition;
 
 /**
@@ -32,17 +34,23 @@ public final class SeenPositions {
     }
 
     Seen withPassed(CommitPosition position) {
-      if (position.getCheck() == 0 || position.equals(answered) || passed.contains(position)) {
+      if (position.getCheck() == 0 || isSame(position, answered) || has(passed, position)) {
         return this;
       }
       List<CommitPosition> latest = new ArrayList<>(MAX_UNCHECKED);
       latest.add(position);
-      latest.addAll(passed.subList(0, Math.min(passed.size(), MAX_UNCHECKED - 1)));
+      for (int i = 0; i < passed.size() && latest.size() < MAX_UNCHECKED; i++) {
+        latest.add(passed.get(i));
+      }
       return new Seen(answered, advancedMs, unchecked, latest);
     }
   }
 
+  /** What {@link #all} made of each group's state. */
+  private record Listed(List<Seen> byGroup, List<CommitPosition> all) {}
+
   private final AtomicReferenceArray<Seen> groups;
+  private volatile @Nullable Listed listed;
 
   SeenPositions(int count) {
     Seen nothing =
@@ -51,10 +59,35 @@ public final class SeenPositions {
     IntStream.range(0, count).forEach(group -> groups.set(group, nothing));
   }
 
-  /** The unchecked ones first, then those of the groups with the latest work. */
+  /**
+   * The unchecked ones first, then those of the groups with the latest work. It is the same list
+   * until one of them changes.
+   */
   public List<CommitPosition> all() {
-    Seen[] byAge = new Seen[groups.length()];
-    Arrays.setAll(byAge, groups::get);
+    Listed last = listed;
+    if (last == null || !stillHolds(last)) {
+      Seen[] byGroup = new Seen[groups.length()];
+      Arrays.setAll(byGroup, groups::get);
+      last = new Listed(Arrays.asList(byGroup), Collections.unmodifiableList(list(byGroup)));
+      listed = last;
+    }
+    return last.all;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // An equal one would only cost a new list.
+  private boolean stillHolds(Listed last) {
+    for (int group = 0; group < last.byGroup.size(); group++) {
+      Seen then = last.byGroup.get(group);
+      Seen now = groups.get(group);
+      if (now.answered != then.answered || now.unchecked != then.unchecked) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static List<CommitPosition> list(Seen[] byGroup) {
+    Seen[] byAge = byGroup.clone();
     Arrays.sort(byAge, (one, other) -> Long.compare(other.advancedMs, one.advancedMs));
     List<CommitPosition> all = new ArrayList<>(byAge.length);
     for (Seen seen : byAge) {
@@ -107,7 +140,7 @@ public final class SeenPositions {
           CommitPosition before = seen.answered();
           boolean stale = position.getTerm() < before.getTerm() && !carried.contains(before);
           return new Seen(
-              stale ? before : position,
+              stale || isSame(position, before) ? before : position,
               stale || position.getIndex() == before.getIndex() ? seen.advancedMs() : nowMs,
               without(seen.unchecked(), carried),
               without(seen.passed(), carried));
@@ -115,7 +148,26 @@ public final class SeenPositions {
   }
 
   private static List<CommitPosition> without(List<CommitPosition> all, List<CommitPosition> some) {
-    return all.isEmpty() ? all : all.stream().filter(it -> !some.contains(it)).toList();
+    if (all.isEmpty()) {
+      return all;
+    }
+    List<CommitPosition> rest = new ArrayList<>(all);
+    rest.removeIf(it -> has(some, it));
+    return rest;
+  }
+
+  private static boolean has(List<CommitPosition> all, CommitPosition position) {
+    for (CommitPosition other : all) {
+      if (isSame(other, position)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Most differ in their index, which is quick to see. */
+  private static boolean isSame(CommitPosition one, CommitPosition other) {
+    return one.getIndex() == other.getIndex() && one.equals(other);
   }
 
   private static Seen withUnchecked(Seen seen, CommitPosition position) {

@@ -21,6 +21,20 @@ class SeenPositionsTest {
     assertThat(seen.all()).map(CommitPosition::getGroup).containsExactly(1, 2, 0);
   }
 
+  @Test
+  void theListIsTheSameUntilAnAnswerOrACallerAddsToIt() {
+    answer(0, 5, 0);
+    var first = seen.all();
+    answer(0, 5, 10);
+    seen.require(CommitPosition.newBuilder().setIndex(4).setCheck(7).build());
+    assertThat(seen.all()).isSameAs(first);
+
+    answer(0, 6, 20);
+    assertThat(seen.all()).map(CommitPosition::getIndex).containsExactly(6L);
+    seen.require(CommitPosition.newBuilder().setIndex(9).build());
+    assertThat(seen.all()).map(CommitPosition::getIndex).containsExactly(9L, 6L);
+  }
+
   private void answer(int group, long index, long nowMs) {
     CommitPosition position = CommitPosition.newBuilder().setGroup(group).setIndex(index).build();
     seen.answered(group, position, seen.required(group), nowMs);

@@ -20,6 +20,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import squall.api.Frames;
 import squall.replication.wire.CommitPosition;
 import squall.replication.wire.CommitPositions;
@@ -53,6 +54,11 @@ public final class SignedPositions implements Positions {
 
   private final AtomicLong turns = new AtomicLong();
 
+  /** The last that fitted in one part. All the answers of one wake-up usually share it. */
+  private volatile @Nullable Signed last;
+
+  private record Signed(List<CommitPosition> all, String text) {}
+
   SignedPositions(
       String secret,
       int maxBodyBytes,
@@ -78,13 +84,21 @@ public final class SignedPositions implements Positions {
     return draw(mostParts, own).or(() -> issue(mostParts));
   }
 
+  @SuppressWarnings("ReferenceEquality") // An equal list would only be signed again.
   private Optional<String> draw(int mostParts, Ration ration) {
     if (!ration.take(clockMs.getAsLong())) {
       return Optional.empty();
     }
     List<CommitPosition> all = seen.get();
+    Signed known = last;
+    if (known != null && known.all == all) {
+      return Optional.of(known.text);
+    }
     PeekingIterator<CommitPosition> rest = Iterators.peekingIterator(all.iterator());
     List<String> parts = new ArrayList<>(List.of(take(rest)));
+    if (!rest.hasNext()) {
+      last = new Signed(all, parts.getFirst());
+    }
     while (rest.hasNext() && parts.size() < mostParts) {
       parts.add(take(rest));
       ration.takeMore(1);
