@@ -1,5 +1,6 @@
 package squall.server.call;
 
+import com.google.protobuf.ByteString;
 import io.grpc.Context;
 import java.util.function.Consumer;
 import squall.api.Limits;
@@ -18,6 +19,12 @@ public final class Caller {
   /** Lets the service of a stream ask for each message's bytes, in place of the parsed message. */
   public static final Context.Key<Consumer<Consumer<byte[]>>> STREAM_BYTES =
       Context.keyWithDefault("stream's bytes", _ -> {});
+
+  /**
+   * Lets the service of a single call give fields of its reply as bytes, just before it answers.
+   * Null if the service is called by no transport.
+   */
+  public static final Context.Key<Consumer<ByteString>> REPLY_BYTES = Context.key("reply's bytes");
 
   /** The loop that the service is being called on. Null on any other thread. */
   public static final Context.Key<SocketLoop> LOOP = Context.key("loop");

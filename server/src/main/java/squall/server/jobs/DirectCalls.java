@@ -3,10 +3,12 @@ package squall.server.jobs;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.google.protobuf.ByteString;
 import io.grpc.stub.StreamObserver;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import squall.api.Job;
 import squall.api.JobRequest;
@@ -24,6 +26,7 @@ import squall.server.jobs.find.Finder;
 import squall.server.jobs.find.JobLookups;
 import squall.server.jobs.read.Encoded;
 import squall.server.jobs.read.HiddenValues;
+import squall.server.jobs.read.Privacy;
 import squall.server.jobs.submit.CheckedJobs;
 import squall.server.jobs.submit.DirectSubmissions;
 import squall.server.jobs.submit.SubmitCalls;
@@ -69,7 +72,17 @@ final class DirectCalls {
       return Calls.unlessLeft(front, caller, () -> () -> readOnFront(id, hidden));
     }
     JobLookups lookups = request.getAcceptsDeflated() ? here.deflated : here.full;
-    return lookups.get(id).thenCompose(found -> shown(id, found, hidden));
+    Consumer<ByteString> asBytes = Privacy.limits(hidden.token()) ? null : Caller.REPLY_BYTES.get();
+    return lookups
+        .get(id)
+        .thenCompose(
+            found -> {
+              if (asBytes == null || found.getMissing() || ListedFiles.areMissingFrom(found)) {
+                return shown(id, found, hidden);
+              }
+              asBytes.accept(found.getJob());
+              return completedFuture(Job.getDefaultInstance());
+            });
   }
 
   private CompletableFuture<Job> shown(JobId id, EncodedJob found, HiddenValues hidden) {
@@ -80,7 +93,7 @@ final class DirectCalls {
           : failedFuture(Refusal.noSuchJob(id.toString()));
     }
     Job job = hidden.in(Encoded.asReply(found));
-    return ListedFiles.areMissingFrom(job)
+    return ListedFiles.areMissingFrom(found)
         ? Calls.on(front, () -> listedFiles.addTo(job))
         : completedFuture(job);
   }

@@ -12,6 +12,7 @@ import squall.api.FileSet;
 import squall.api.Job;
 import squall.api.ObjectRef;
 import squall.api.Result;
+import squall.core.proto.EncodedJob;
 import squall.platform.Bucket;
 import squall.server.FrontParts;
 import squall.server.jobs.read.Encoded;
@@ -52,7 +53,7 @@ public final class ListedFiles {
   }
 
   /** Whether {@link #addTo} has anything to add. Any thread may ask. */
-  public static boolean areMissingFrom(Job job) {
+  public static boolean areMissingFrom(EncodedJob job) {
     return isWanted(Encoded.fileListOf(job));
   }
 

@@ -27,6 +27,7 @@ import squall.api.ReleaseRequest;
 import squall.api.Selector;
 import squall.api.Verb;
 import squall.server.host.transport.OlderClients;
+import squall.server.host.transport.Outgoing;
 
 /** A job skips itself, and then the holder of its lost lease tells that it had failed. */
 class InDoubtTest {
@@ -110,8 +111,14 @@ class InDoubtTest {
             desk.call(JobsService::listJobs, list.setEncoded(true).build()),
             desk.call(JobsService::follow, follow.build()),
             desk.call(JobsService::follow, follow.setBrief(true).build()))
+        .flatMap(InDoubtTest::inBothForms)
         .map(OlderClients::check)
         .toList();
+  }
+
+  private static Stream<Outgoing> inBothForms(Message reply) {
+    return Stream.of(
+        Outgoing.of(reply), new Outgoing(reply.getDefaultInstanceForType(), reply.toByteString()));
   }
 
   private Lease skipAfterALoss() {

@@ -6,7 +6,6 @@ import com.google.protobuf.Message;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.netty.buffer.ByteBuf;
-import io.netty.channel.ChannelFuture;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
@@ -17,10 +16,11 @@ import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import squall.server.call.Refusal;
 import squall.server.host.transport.ApiMethod;
 import squall.server.host.transport.MessageReader;
-import squall.server.host.transport.MessageWriter;
+import squall.server.host.transport.Outgoing;
 
 /** One call as gRPC. */
 final class GrpcExchange extends HttpExchange {
@@ -84,14 +84,21 @@ final class GrpcExchange extends HttpExchange {
 
   @Override
   public void send(Message message, Runnable sent) {
-    stream.push(write(message)).addListener(_ -> sent.run());
+    if (!begun) {
+      begun = true;
+      stream.begin(HEADERS);
+    }
+    Outgoing part = Outgoing.of(message);
+    stream.push(stream.add(HEADER_BYTES + part.size(), body(part))).addListener(_ -> sent.run());
   }
 
   @Override
-  public CompletableFuture<?> reply(Message reply, Runnable sent) {
-    var _ = write(reply);
+  public CompletableFuture<?> reply(Outgoing reply, Runnable sent) {
     String leaders = leadersToTell();
-    stream.end(
+    stream.answer(
+        HEADERS,
+        HEADER_BYTES + reply.size(),
+        body(reply),
         leaders.isEmpty()
             ? SUCCESS
             : new DefaultHttp2Headers(false).add(SUCCESS).add(LEADERS, leaders),
@@ -120,15 +127,8 @@ final class GrpcExchange extends HttpExchange {
     stream.end(headers, sent);
   }
 
-  private ChannelFuture write(Message message) {
-    int length = message.getSerializedSize();
-    ByteBuf prefix = stream.buffers().ioBuffer(HEADER_BYTES + length).writeByte(0).writeInt(length);
-    ByteBuf whole = MessageWriter.append(prefix, message);
-    if (!begun) {
-      begun = true;
-      stream.begin(HEADERS);
-    }
-    return stream.add(whole);
+  private static Consumer<ByteBuf> body(Outgoing message) {
+    return buffer -> message.appendTo(buffer.writeByte(0).writeInt(message.size()));
   }
 
   private static String escape(String message) {

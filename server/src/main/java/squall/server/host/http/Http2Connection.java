@@ -1,7 +1,6 @@
 package squall.server.host.http;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.HttpMethod;
@@ -22,8 +21,10 @@ import io.netty.handler.codec.http2.Http2Stream;
 import io.netty.handler.codec.http2.UniformStreamByteDistributor;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.util.AsciiString;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import squall.server.host.transport.ClientConnection;
+import squall.server.host.transport.Outbox;
 
 /**
  * Serves one connection in HTTP/2. All input is taken at once, since calls bound their own bodies.
@@ -39,6 +40,7 @@ final class Http2Connection extends Http2ConnectionHandler {
 
   private final OpenRequests counts;
   private final HttpRoutes routes;
+  private final SmallReplies smallReplies;
   private final PropertyKey requestKey = connection().newKey();
 
   private Http2Connection(
@@ -49,13 +51,14 @@ final class Http2Connection extends Http2ConnectionHandler {
     super(decoder, encoder, settings);
     counts = from.counts;
     routes = from.routes;
+    smallReplies = new SmallReplies(this, from.outbox);
     Events events = new Events();
     decoder.frameListener(events);
     connection().addListener(events);
   }
 
-  static Http2Connection of(OpenRequests counts, HttpRoutes routes) {
-    return new Builder(counts, routes).create();
+  static Http2Connection of(OpenRequests counts, HttpRoutes routes, Outbox outbox) {
+    return new Builder(counts, routes, outbox).create();
   }
 
   @Override
@@ -81,21 +84,19 @@ final class Http2Connection extends Http2ConnectionHandler {
   /** A request whose answer may also come in parts, and end with trailers. */
   final class Stream extends Request {
     private final ChannelHandlerContext context;
+    private final Http2Stream state;
     private final int id;
     private final Http2Headers headers;
 
-    private Stream(ChannelHandlerContext context, int id, Http2Headers headers) {
+    private Stream(ChannelHandlerContext context, Http2Stream state, Http2Headers headers) {
       super(
           counts,
           HttpMethod.valueOf(String.valueOf(headers.method())),
           String.valueOf(headers.path()));
       this.context = context;
-      this.id = id;
+      this.state = state;
+      id = state.id();
       this.headers = headers;
-    }
-
-    ByteBufAllocator buffers() {
-      return context.alloc();
     }
 
     void begin(Http2Headers head) {
@@ -103,7 +104,9 @@ final class Http2Connection extends Http2ConnectionHandler {
     }
 
     /** It leaves at the next {@link #push} or at the end. */
-    ChannelFuture add(ByteBuf part) {
+    ChannelFuture add(int bytes, Consumer<ByteBuf> body) {
+      ByteBuf part = context.alloc().ioBuffer(bytes);
+      body.accept(part);
       return encoder().writeData(context, id, part, 0, false, context.newPromise());
     }
 
@@ -116,6 +119,22 @@ final class Http2Connection extends Http2ConnectionHandler {
       finish(
           () -> push(encoder().writeHeaders(context, id, trailers, 0, true, context.newPromise())),
           sent);
+    }
+
+    /** Its whole answer. {@code body} appends just so many bytes. */
+    void answer(
+        Http2Headers head,
+        int bodyBytes,
+        Consumer<ByteBuf> body,
+        Http2Headers trailers,
+        Runnable sent) {
+      if (smallReplies.canTake(state, bodyBytes)) {
+        finish(() -> smallReplies.write(state, head, bodyBytes, body, trailers), sent);
+      } else {
+        begin(head);
+        var _ = add(bodyBytes, body);
+        end(trailers, sent);
+      }
     }
 
     @Override
@@ -157,7 +176,7 @@ final class Http2Connection extends Http2ConnectionHandler {
       Http2Stream stream = connection().stream(id);
       Stream request = stream.getProperty(requestKey);
       if (request == null) {
-        request = new Stream(context, id, headers);
+        request = new Stream(context, stream, headers);
         stream.setProperty(requestKey, request);
         routes.serve(request);
       }
@@ -191,8 +210,10 @@ final class Http2Connection extends Http2ConnectionHandler {
       extends AbstractHttp2ConnectionHandlerBuilder<Http2Connection, Builder> {
     final OpenRequests counts;
     final HttpRoutes routes;
+    final Outbox outbox;
 
-    Builder(OpenRequests counts, HttpRoutes routes) {
+    Builder(OpenRequests counts, HttpRoutes routes, Outbox outbox) {
+      this.outbox = outbox;
       this.counts = counts;
       this.routes = routes;
     }

@@ -7,8 +7,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.ChannelOutboundHandlerAdapter;
-import io.netty.channel.ChannelPromise;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.http.HttpDecoderConfig;
@@ -29,6 +27,7 @@ final class HttpVersions extends ByteToMessageDecoder {
 
   private final OpenRequests counts;
   private final HttpRoutes routes;
+  private final Flusher flusher = new Flusher();
 
   private HttpVersions(OpenRequests counts, HttpRoutes routes) {
     this.counts = counts;
@@ -39,9 +38,8 @@ final class HttpVersions extends ByteToMessageDecoder {
   static void serve(Channel channel, ClientConnection connection, HttpRoutes routes) {
     channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MS);
     OpenRequests counts = new OpenRequests(channel, connection);
-    channel
-        .pipeline()
-        .addLast(new Flusher(), counts, new HttpVersions(counts, routes), new Failures());
+    HttpVersions versions = new HttpVersions(counts, routes);
+    channel.pipeline().addLast(versions.flusher, counts, versions, new Failures());
   }
 
   @Override
@@ -51,7 +49,9 @@ final class HttpVersions extends ByteToMessageDecoder {
     }
     List<ChannelHandler> handlers =
         in.toString(in.readerIndex(), HTTP_2.length(), US_ASCII).equals(HTTP_2)
-            ? List.of(new IdleStateHandler(PING_S, 0, 0), Http2Connection.of(counts, routes))
+            ? List.of(
+                new IdleStateHandler(PING_S, 0, 0),
+                Http2Connection.of(counts, routes, flusher.outbox()))
             : List.of(
                 new HttpRequestDecoder(
                     new HttpDecoderConfig().setMaxHeaderSize(OpenRequests.HEADER_BYTES)),
@@ -59,38 +59,6 @@ final class HttpVersions extends ByteToMessageDecoder {
                 new Http1Connection(context.channel(), counts, routes));
     handlers.reversed().forEach(each -> context.pipeline().addAfter(context.name(), null, each));
     context.pipeline().remove(this);
-  }
-
-  /** What is written in one turn of the loop shares a TLS record and a packet. */
-  private static final class Flusher extends ChannelOutboundHandlerAdapter {
-    private boolean written;
-    private boolean due;
-
-    @Override
-    public void write(ChannelHandlerContext context, Object bytes, ChannelPromise promise) {
-      written = true;
-      var _ = context.write(bytes, promise);
-    }
-
-    @Override
-    public void flush(ChannelHandlerContext context) {
-      if (written && !due) {
-        due = true;
-        context.executor().execute(() -> flushNow(context));
-      }
-    }
-
-    @Override
-    public void close(ChannelHandlerContext context, ChannelPromise promise) {
-      flushNow(context);
-      var _ = context.close(promise);
-    }
-
-    private void flushNow(ChannelHandlerContext context) {
-      written = false;
-      due = false;
-      context.flush();
-    }
   }
 
   private static final class Failures extends ChannelInboundHandlerAdapter {

@@ -14,6 +14,7 @@ import squall.server.call.Calls;
 import squall.server.host.security.Tokens;
 import squall.server.host.transport.ApiMethod;
 import squall.server.host.transport.ClientConnection;
+import squall.server.host.transport.Outgoing;
 
 /** One call as JSON. */
 final class JsonExchange extends HttpExchange {
@@ -100,7 +101,7 @@ final class JsonExchange extends HttpExchange {
   }
 
   @Override
-  public CompletableFuture<?> reply(Message reply, Runnable sent) {
+  public CompletableFuture<?> reply(Outgoing reply, Runnable sent) {
     return encode(reply)
         .exceptionally(failure -> JsonReplies.refusal(Calls.toStatus(Calls.cause(failure))))
         .thenAccept(encoded -> respond(encoded, sent));
@@ -137,9 +138,9 @@ final class JsonExchange extends HttpExchange {
   }
 
   /** Completes on the event loop. */
-  private CompletableFuture<Response> encode(Message reply) {
+  private CompletableFuture<Response> encode(Outgoing reply) {
     Supplier<Response> work = () -> JsonReplies.of(reply);
-    return reply.getSerializedSize() < LARGE_BYTES
+    return reply.size() < LARGE_BYTES
         ? CompletableFuture.supplyAsync(work, Runnable::run)
         : CompletableFuture.supplyAsync(work, sideThread)
             .whenCompleteAsync((_, _) -> {}, request.connection.thread());

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.primitives.Ints;
-import com.google.protobuf.Message;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
@@ -18,6 +17,7 @@ import squall.api.Counts;
 import squall.api.json.JsonPrinter;
 import squall.api.json.JsonPrinter.Numbers;
 import squall.server.call.Refusal;
+import squall.server.host.transport.Outgoing;
 
 /** Replies and errors as JSON. */
 final class JsonReplies {
@@ -26,9 +26,11 @@ final class JsonReplies {
   private JsonReplies() {}
 
   /** Counts stay far below 2^53, so they are plain numbers. */
-  static Response of(Message reply) {
-    Numbers numbers = reply instanceof Counts ? Numbers.PLAIN : Numbers.STANDARD;
-    var json = new JsonPrinter(numbers, 1024 + 2 * reply.getSerializedSize()).print(reply);
+  static Response of(Outgoing reply) {
+    Numbers numbers = reply.message() instanceof Counts ? Numbers.PLAIN : Numbers.STANDARD;
+    var json =
+        new JsonPrinter(numbers, 1024 + 2 * reply.size())
+            .print(reply.message().getDescriptorForType(), reply.toByteArray());
     return Response.of(200, JSON, json.append("\n").toByteArray());
   }
 

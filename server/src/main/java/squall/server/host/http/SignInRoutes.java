@@ -12,6 +12,7 @@ import squall.api.LoginRequest;
 import squall.api.LogoutRequest;
 import squall.server.call.Calls;
 import squall.server.host.sso.SignIn;
+import squall.server.host.transport.Outgoing;
 
 /**
  * The paths at which strangers sign in. They are served as pages are, within the memory that all
@@ -51,7 +52,7 @@ record SignInRoutes(SignIn signIn) {
   private static void answer(Request request, Supplier<CompletableFuture<? extends Message>> call) {
     Calls.whenDone(
         CompletableFuture.completedFuture(true)
-            .thenCompose(_ -> call.get().thenApply(JsonReplies::of))
+            .thenCompose(_ -> call.get().thenApply(reply -> JsonReplies.of(Outgoing.of(reply))))
             .whenCompleteAsync((_, _) -> {}, request.connection.thread()),
         response -> {
           response.headers().add(HttpHeaderNames.CACHE_CONTROL, "no-store");

@@ -27,7 +27,7 @@ public interface Exchange {
   void send(Message message, Runnable sent);
 
   /** Ends a single call with its reply. The result completes on the loop, once that is encoded. */
-  CompletableFuture<?> reply(Message reply, Runnable sent);
+  CompletableFuture<?> reply(Outgoing reply, Runnable sent);
 
   /** Ends the call with no reply. */
   void end(Status status, Metadata trailers, Runnable sent);

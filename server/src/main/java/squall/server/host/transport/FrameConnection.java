@@ -1,6 +1,7 @@
 package squall.server.host.transport;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -50,6 +51,7 @@ final class FrameConnection extends ChannelInboundHandlerAdapter {
   private final Reader reader = new Reader();
   private final SocketReads reads;
   private final Future<?> idleChecks;
+  private @Nullable Outbox outbox;
   private @Nullable CompletableFuture<Tokens.Pass> pass;
 
   private String toldServers = "";
@@ -60,7 +62,6 @@ final class FrameConnection extends ChannelInboundHandlerAdapter {
   private boolean hasSaidItsLevel;
   private boolean toldToAvoid;
   private boolean usedSinceCheck;
-  private boolean flushDue;
   private int positionParts = 1;
   private boolean dropDue;
   private long unwrittenFrames;
@@ -73,6 +74,11 @@ final class FrameConnection extends ChannelInboundHandlerAdapter {
     reads = channel.config().getRecvByteBufAllocator();
     reads.follow(reader::awaitedBytes);
     idleChecks = channel.eventLoop().scheduleWithFixedDelay(this::check, IDLE_S, IDLE_S, SECONDS);
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    outbox = new Outbox(context, this::tellNews);
   }
 
   @Override
@@ -134,7 +140,7 @@ final class FrameConnection extends ChannelInboundHandlerAdapter {
     }
     if (toldToAvoid != connection.shouldAvoid()) {
       toldToAvoid = !toldToAvoid;
-      write(frame(0, Frames.AVOID, 1).writeBoolean(toldToAvoid), () -> {});
+      frame(0, Frames.AVOID, 1, () -> {}).writeBoolean(toldToAvoid);
     }
   }
 
@@ -147,12 +153,12 @@ final class FrameConnection extends ChannelInboundHandlerAdapter {
 
   private void tell(byte kind, String news) {
     byte[] text = news.getBytes(UTF_8);
-    write(frame(0, kind, text.length).writeBytes(text), () -> {});
+    frame(0, kind, text.length, () -> {}).writeBytes(text);
   }
 
   private void pong() {
     if (channel.isWritable()) {
-      write(frame(0, Frames.PING, 0), () -> {});
+      frame(0, Frames.PING, 0, () -> {});
     }
   }
 
@@ -188,40 +194,27 @@ final class FrameConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  private ByteBuf frame(int id, byte kind, int length) {
-    return channel
-        .alloc()
-        .directBuffer(Frames.HEADER_BYTES + length)
-        .writeInt(length)
-        .writeInt(id)
-        .writeByte(kind);
-  }
-
-  private ByteBuf frame(int id, byte kind, Message message) {
-    return MessageWriter.append(frame(id, kind, message.getSerializedSize()), message);
-  }
-
-  /** Frames that are written in one turn of the loop share a TLS record and a packet. */
-  private void write(ByteBuf frame, Runnable sent) {
+  /** Begins a frame, and gives the buffer to which its payload must be appended at once. */
+  private ByteBuf frame(int id, byte kind, int length, Runnable sent) {
+    Outbox out = requireNonNull(outbox);
+    ByteBuf room = out.room(Frames.HEADER_BYTES + length);
     unwrittenFrames++;
-    channel
-        .write(frame)
+    out.sent()
         .addListener(
             _ -> {
               unwrittenFrames--;
               sent.run();
             });
-    if (!flushDue) {
-      flushDue = true;
-      channel.eventLoop().execute(this::flush);
-    }
+    return room.writeInt(length).writeInt(id).writeByte(kind);
   }
 
-  private void flush() {
+  private void write(int id, byte kind, Outgoing message, Runnable sent) {
+    message.appendTo(frame(id, kind, message.size(), sent));
+  }
+
+  private void tellNews() {
     connection.nextPosition(positionParts).ifPresent(position -> tell(Frames.POSITION, position));
     tellServers();
-    flushDue = false;
-    channel.flush();
   }
 
   private final class Reader extends MessageReader {
@@ -289,15 +282,15 @@ final class FrameConnection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void send(Message message, Runnable sent) {
-      write(frame(id, Frames.MESSAGE, message), sent);
+      write(id, Frames.MESSAGE, Outgoing.of(message), sent);
     }
 
     @Override
-    public CompletableFuture<?> reply(Message reply, Runnable sent) {
+    public CompletableFuture<?> reply(Outgoing reply, Runnable sent) {
       Status refusal = hasSaidItsLevel ? Status.OK : OlderClients.check(reply);
       if (refusal.isOk()) {
         forget(id);
-        write(frame(id, Frames.LAST_MESSAGE, reply), sent);
+        write(id, Frames.LAST_MESSAGE, reply, sent);
       } else {
         end(refusal, new Metadata(), sent);
       }
@@ -312,12 +305,10 @@ final class FrameConnection extends ChannelInboundHandlerAdapter {
       }
       byte[] text = requireNonNullElse(status.getDescription(), "").getBytes(UTF_8);
       int hintMs = Integer.parseInt(requireNonNullElse(trailers.get(Refusal.PUSHBACK_MS), "0"));
-      write(
-          frame(id, Frames.CLOSE, 1 + Integer.BYTES + text.length)
-              .writeByte(status.getCode().value())
-              .writeInt(hintMs)
-              .writeBytes(text),
-          sent);
+      frame(id, Frames.CLOSE, 1 + Integer.BYTES + text.length, sent)
+          .writeByte(status.getCode().value())
+          .writeInt(hintMs)
+          .writeBytes(text);
     }
   }
 }

@@ -2,7 +2,7 @@ package squall.server.host.transport;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.Message;
+import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
 import io.grpc.Status;
 import java.io.IOException;
@@ -24,7 +24,7 @@ public final class OlderClients {
   private OlderClients() {}
 
   /** A refusal, if such a client would misread this reply. */
-  public static Status check(Message reply) {
+  public static Status check(Outgoing reply) {
     return jobsIn(reply).stream()
         .filter(job -> !fields(job, Set.of(Job.IN_DOUBT_FIELD_NUMBER)).isEmpty())
         .map(job -> Codecs.parse(Job.parser(), job))
@@ -42,17 +42,21 @@ public final class OlderClients {
   }
 
   /** Replies hold most jobs as bytes, which their getters do not show. */
-  private static List<ByteString> jobsIn(Message reply) {
-    return switch (reply) {
-      case Job job -> List.of(job.toByteString());
-      case GetJobsReply jobs -> fields(jobs.toByteString(), Set.of(GetJobsReply.JOBS_FIELD_NUMBER));
-      case FollowReply page -> fields(page.toByteString(), Set.of(FollowReply.JOBS_FIELD_NUMBER));
-      case ListJobsReply page ->
+  private static List<ByteString> jobsIn(Outgoing reply) {
+    return switch (reply.message()) {
+      case Job _ -> List.of(bytesOf(reply));
+      case GetJobsReply _ -> fields(bytesOf(reply), Set.of(GetJobsReply.JOBS_FIELD_NUMBER));
+      case FollowReply _ -> fields(bytesOf(reply), Set.of(FollowReply.JOBS_FIELD_NUMBER));
+      case ListJobsReply _ ->
           fields(
-              page.toByteString(),
+              bytesOf(reply),
               Set.of(ListJobsReply.JOBS_FIELD_NUMBER, ListJobsReply.ENCODED_JOBS_FIELD_NUMBER));
       default -> List.of();
     };
+  }
+
+  private static ByteString bytesOf(Outgoing reply) {
+    return UnsafeByteOperations.unsafeWrap(reply.toByteArray());
   }
 
   /** The values of these fields. One that is a number is given as empty. */

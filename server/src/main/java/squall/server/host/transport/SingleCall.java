@@ -2,13 +2,16 @@ package squall.server.host.transport;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
+import io.grpc.Context;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import squall.api.Limits;
+import squall.server.call.Caller;
 import squall.server.call.Calls;
 import squall.server.call.Refusal;
 
@@ -21,6 +24,7 @@ final class SingleCall extends IncomingCall {
 
   private byte @Nullable [] request;
   private @Nullable Message reply;
+  private ByteString encoded = ByteString.EMPTY;
   private boolean received;
   private boolean lateAtCheck;
   private boolean parsing;
@@ -75,6 +79,11 @@ final class SingleCall extends IncomingCall {
     if (!received) {
       fail(Refusal.Kind.INVALID.because("The call ended before its request was whole."));
     }
+  }
+
+  @Override
+  Context rootContext() {
+    return Context.ROOT.withValue(Caller.REPLY_BYTES, bytes -> encoded = bytes);
   }
 
   @Override
@@ -180,8 +189,9 @@ final class SingleCall extends IncomingCall {
 
   @Override
   public void close(Status status, Metadata trailers) {
-    Message answer = reply;
+    Outgoing answer = reply == null ? null : new Outgoing(reply, encoded);
     reply = null;
+    encoded = ByteString.EMPTY;
     later(
         () -> {
           if (ended || answer == null || !status.isOk()) {
@@ -193,8 +203,8 @@ final class SingleCall extends IncomingCall {
         });
   }
 
-  private void send(Message answer) {
-    long replyBytes = (long) answer.getSerializedSize() * exchange.expansion();
+  private void send(Outgoing answer) {
+    long replyBytes = (long) answer.size() * exchange.expansion();
     boolean large = replyBytes > SMALL_REPLY_BYTES;
     long bytes = replyBytes + exchange.overheadBytes();
     if (large

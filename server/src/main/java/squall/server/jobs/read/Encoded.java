@@ -38,7 +38,16 @@ public final class Encoded {
 
   /** Of a job that is {@linkplain #asReply as a reply}. */
   public static ObjectRef fileListOf(Job job) {
-    return Codecs.parse(ObjectRef.parser(), field(resultOf(job), Result.FILE_LIST_FIELD_NUMBER));
+    return fileListIn(resultOf(job));
+  }
+
+  public static ObjectRef fileListOf(EncodedJob job) {
+    return fileListIn(field(job.getJob(), Job.RESULT_FIELD_NUMBER));
+  }
+
+  private static ObjectRef fileListIn(ByteString result) {
+    ByteString list = field(result, Result.FILE_LIST_FIELD_NUMBER);
+    return list.isEmpty() ? ObjectRef.getDefaultInstance() : Codecs.parse(ObjectRef.parser(), list);
   }
 
   /** Adds more fields to the result of such a job, and copies no bytes. */
@@ -54,17 +63,20 @@ public final class Encoded {
         job.getUnknownFields().getField(Job.RESULT_FIELD_NUMBER).getLengthDelimitedList());
   }
 
-  /** A message within a message, or nothing. */
+  /** A message within a message, which may come in parts, or nothing. */
   private static ByteString field(ByteString message, int number) {
     try {
       CodedInputStream in = message.newCodedInput();
       in.enableAliasing(true);
-      for (int tag; (tag = in.readTag()) != 0; in.skipField(tag)) {
+      ByteString parts = ByteString.EMPTY;
+      for (int tag; (tag = in.readTag()) != 0; ) {
         if (WireFormat.getTagFieldNumber(tag) == number) {
-          return in.readBytes();
+          parts = parts.concat(in.readBytes());
+        } else {
+          in.skipField(tag);
         }
       }
-      return ByteString.EMPTY;
+      return parts;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

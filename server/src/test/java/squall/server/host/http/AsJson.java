@@ -3,6 +3,7 @@ package squall.server.host.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.Message;
+import squall.server.host.transport.Outgoing;
 
 /** The server's own reading and writing of JSON, with no port. */
 public final class AsJson {
@@ -15,6 +16,6 @@ public final class AsJson {
   }
 
   public static String reply(Message reply) {
-    return UTF_8.decode(JsonReplies.of(reply).body()).toString();
+    return UTF_8.decode(JsonReplies.of(Outgoing.of(reply)).body()).toString();
   }
 }

@@ -176,7 +176,7 @@ final class SimulatedPort {
     }
 
     @Override
-    public CompletableFuture<?> reply(Message reply, Runnable sent) {
+    public CompletableFuture<?> reply(Outgoing reply, Runnable sent) {
       sent.run();
       answered.run();
       return completedFuture(true);
