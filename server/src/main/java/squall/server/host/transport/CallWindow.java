@@ -38,7 +38,7 @@ final class CallWindow {
   private static final int MOST_EARNED = 1_024;
 
   /** So do reads, up to this many lately, while the loops have time. */
-  private static final int MODEST_READS = 3_000;
+  private static final int MODEST_READS = 4_500;
 
   private final CallClass callClass;
   private final ArrayDeque<IncomingCall> begun = new ArrayDeque<>();

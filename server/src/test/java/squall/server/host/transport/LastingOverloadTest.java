@@ -97,6 +97,20 @@ class LastingOverloadTest {
     assertThat(readers.answered / MEASURE_S).isGreaterThan(1_980);
   }
 
+  /** Readers' few connections fall unevenly on the loops, so one may have most of a busy day's. */
+  @Test
+  void aSlowSpellLeavesNoBacklogOfReadsOnTheBusierLoop() {
+    SimulatedPort port = new SimulatedPort(100_000);
+    Crowd readers = new Crowd(port, port.read, 6, 8_000);
+    port.beatMs = 25;
+    pass(port, 2, readers);
+    port.beatMs = 90;
+    pass(port, 2, readers);
+
+    int unanswered = 4 * readers.callsPerSecond - readers.answered;
+    assertThat(unanswered).isLessThan(readers.callsPerSecond / 10);
+  }
+
   @Test
   void anElectionDelaysHeavyReadersAndRefusesNone() {
     SimulatedPort port = new SimulatedPort(20_000);
