@@ -5,10 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.channel.EventLoop;
 import java.util.EnumMap;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import squall.server.call.SocketLoop;
@@ -35,7 +32,7 @@ final class CallLoop {
   final UnchargedMemory ofStrangers;
 
   final UnchargedMemory ofKnown;
-  final Set<IncomingCall> open = new HashSet<>();
+  final OpenCalls open = new OpenCalls();
   private final Map<CallClass, CallQueue> queues = new EnumMap<>(CallClass.class);
   private long awakeUntilMs = Long.MIN_VALUE;
   private boolean dispatchDue;
@@ -73,7 +70,7 @@ final class CallLoop {
 
   /** Any thread may call. */
   void forEachCall(Consumer<IncomingCall> action) {
-    thread.execute(() -> List.copyOf(open).forEach(action));
+    thread.execute(() -> open.copy().forEach(action));
   }
 
   /** It takes no rest for a while. */

@@ -29,6 +29,7 @@ public abstract sealed class IncomingCall extends ServerCall<Message, Message>
   final Exchange exchange;
   final CallLoop loop;
   CallClass callClass = CallClass.READ;
+  int placeInLoop = OpenCalls.NOWHERE;
   long queuedMs;
   long begunMs;
   boolean inWindow;
