@@ -81,6 +81,7 @@ A file describes the code of its own time, and its figures are of the commits th
 - [A read costs what it gives](cost-of-reads.md)
 - [A busy sweep's forecast is shared for a second](many-watchers.md)
 - [The small costs of a call](small-costs-of-a-call.md)
+- [One buffer for a turn's replies](one-buffer-a-turn.md)
 - [What a lifecycle costs](lifecycles.md)
 - [What the full load costs](full-load.md)
 - [Stalls under the fleet's load](stalls-under-load.md)

@@ -25,7 +25,7 @@ The first try renewed a ration only while the queue had never been empty. It was
 ## Slow entries are not always overload
 
 On nine machines whose entries took 300 ms, reads took 3.4 s while the servers were half idle: their window falls as the square of an entry's time, just when each needs its place for longer.
-So while a server's own loops are quick, up to 6,000 reads a second on a loop keep the room that they have been using. This is tested on simulated time only.
+So while a server's own loops are quick, up to 6,000 reads a second on a loop keep the room that they have been using. This is tested on simulated time only. It [later became 9,000](one-buffer-a-turn.md#reads-that-fell-behind-in-a-slow-spell).
 
 "Quick" first meant that the latest round had taken under 20 ms. On [noisy VMs](nine-servers.md#what-the-runs-showed) the front's loop alone is often held up for longer, so it now means any round of the last second.
 
