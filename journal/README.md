@@ -57,6 +57,7 @@ A file describes the code of its own time, and its figures are of the commits th
 - [A sweep is split by its rows' settings when it is submitted](settings-by-row.md)
 - [Saving without stopping](saves-and-snapshots.md)
 - [Saves that write only what changed](saves-of-changes.md)
+- [Cheaper applying](cheaper-applying.md)
 - [Leases in pages, and saves with little to do](leases-in-pages.md). **Partly superseded** by [saves of changes](saves-of-changes.md)
 - [Keeping the store's writes small and smooth](store-and-disk.md)
 - [Compactions in the idle class](idle-compactions.md)

@@ -1,6 +1,6 @@
 # Leases in pages, and saves with little to do
 
-Saves have since stopped freezing pages: see [saves that write only what changed](saves-of-changes.md).
+Saves have since stopped freezing pages: see [saves that write only what changed](saves-of-changes.md). Pages have since [grown to 2,048 rows](cheaper-applying.md).
 
 ## The problem
 

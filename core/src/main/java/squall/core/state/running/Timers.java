@@ -77,7 +77,9 @@ public final class Timers {
   /** The job whose deadline passed first, if that is this long ago. The caller must move it on. */
   public @Nullable Started nextDue(int graceMs) {
     if (now.clockMs > horizonMs) {
-      horizonMs = now.clockMs + lookAheadMs;
+      // Partitions take turns, or all would hold up their loops at once before a mass expiry.
+      long turnMs = (long) lookAheadMs * now.partition / now.partitions;
+      horizonMs = now.clockMs + lookAheadMs - Math.floorMod(now.clockMs + turnMs, lookAheadMs);
       soon.clear();
       soonWithoutGrace.clear();
       started.forEachDueBy(horizonMs, this::note);
