@@ -34,12 +34,12 @@ import squall.client.SquallClient;
 import squall.client.SquallException;
 import squall.platform.real.Credentials;
 import squall.platform.real.PeerSettings;
+import squall.platform.real.PemReader;
 import squall.replication.Server;
 import squall.server.config.Addresses;
 import squall.server.host.config.ServerConfig;
 import squall.server.host.config.SpareFolder;
 import squall.server.host.security.Authority;
-import squall.server.host.security.Pem;
 
 /** A blank machine, from its start until the cluster has admitted it and its folder is written. */
 final class Spare {
@@ -108,7 +108,7 @@ final class Spare {
     PeerSettings.Tls files = trial.tls();
     Optional<PublicKey> brought =
         files != null && options.given("tls_certificate").isPresent()
-            ? Optional.of(Pem.certificates(files.certificate()).getFirst().getPublicKey())
+            ? Optional.of(PemReader.certificates(files.certificate()).getFirst().getPublicKey())
             : Optional.empty();
     KeyPair keys = Authority.newKeys();
     String repeatKey = UUID.randomUUID().toString();

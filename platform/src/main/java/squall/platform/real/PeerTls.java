@@ -7,14 +7,10 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
-import java.io.File;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
-import java.security.cert.Certificate;
-import java.security.cert.CertificateException;
-import java.security.cert.CertificateFactory;
+import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
+import java.util.List;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 import squall.platform.PeerGuard.Credential;
@@ -27,20 +23,18 @@ import squall.platform.PeerGuard.Credential;
  */
 record PeerTls(SslContext client, SslContext server, String key) {
   static PeerTls load(PeerSettings.Tls files) throws IOException {
-    File certificate = files.certificate().toFile();
-    File key = files.key().toFile();
-    try (InputStream pem = Files.newInputStream(files.certificate())) {
-      Certificate own = CertificateFactory.getInstance("X.509").generateCertificate(pem);
+    List<X509Certificate> chain = PemReader.certificates(files.certificate());
+    PrivateKey key = PemReader.key(files.key());
+    try {
       return new PeerTls(
           finish(
               SslContextBuilder.forClient()
-                  .keyManager(certificate, key)
+                  .keyManager(key, chain)
                   .endpointIdentificationAlgorithm(null),
               files),
-          finish(
-              SslContextBuilder.forServer(certificate, key).clientAuth(ClientAuth.REQUIRE), files),
-          Credentials.hash(own.getPublicKey()));
-    } catch (IllegalArgumentException | CertificateException e) {
+          finish(SslContextBuilder.forServer(key, chain).clientAuth(ClientAuth.REQUIRE), files),
+          Credentials.hash(chain.getFirst().getPublicKey()));
+    } catch (IllegalArgumentException e) {
       throw new IOException("cannot use the TLS files: " + e.getMessage(), e);
     }
   }
@@ -75,6 +69,7 @@ record PeerTls(SslContext client, SslContext server, String key) {
       throws IOException {
     return builder
         .sslProvider(SslProvider.OPENSSL)
+        .keyStoreType(PemReader.KEY_STORE)
         .protocols("TLSv1.3")
         .trustManager(ServerTrust.of(files.authority()))
         .build();

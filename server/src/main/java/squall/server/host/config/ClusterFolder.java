@@ -20,6 +20,7 @@ import squall.api.SealedAuthority;
 import squall.api.Token;
 import squall.platform.real.Credentials;
 import squall.platform.real.FileDisk;
+import squall.platform.real.PemReader;
 import squall.replication.Node;
 import squall.replication.Server;
 import squall.server.host.security.Authority;
@@ -101,7 +102,7 @@ public record ClusterFolder(Path root) {
     checkReplacesNothing(authorityIsHere);
     config.servers().forEach(server -> checkFree(server.name()));
     String trusted =
-        outsideAuthority == null ? null : Pem.write(Pem.certificates(outsideAuthority));
+        outsideAuthority == null ? null : Pem.write(PemReader.certificates(outsideAuthority));
     Map<String, ByteString> settings = new TreeMap<>();
     if (backup.isPresent()) {
       restore(backup.get(), config);

@@ -44,6 +44,7 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import squall.api.Leaders;
+import squall.platform.real.PemReader;
 import squall.server.call.Positions;
 import squall.server.host.security.TlsFiles;
 import squall.server.host.security.TokenCheck;
@@ -259,6 +260,8 @@ public final class ApiServer implements AutoCloseable {
       return null;
     }
     SslContextBuilder builder = SslContextBuilder.forServer(tls.key(), tls.chain());
+    // No caller is asked for a certificate, but Netty would load all of the JDK's authorities.
+    builder.trustManager(tls.chain()).keyStoreType(PemReader.KEY_STORE);
     // Netty would deflate the certificates anew each time, for a sixth of a handshake's cost.
     builder.option(
         OpenSslContextOption.CERTIFICATE_COMPRESSION_ALGORITHMS,

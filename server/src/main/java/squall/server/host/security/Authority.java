@@ -31,6 +31,7 @@ import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import squall.api.SealedAuthority;
 import squall.platform.real.Credentials;
+import squall.platform.real.PemReader;
 
 /**
  * A cluster's own certificate authority. Its certificate permits only the hosts of that cluster's
@@ -66,7 +67,7 @@ public record Authority(List<X509Certificate> certificates, PrivateKey key) {
   public static Authority parse(String pem) throws IOException {
     String origin = "The cluster's authority";
     String certificates = pem.substring(Math.max(0, pem.indexOf("-----BEGIN CERTIFICATE")));
-    return new Authority(Pem.certificates(certificates, origin), Pem.key(pem, origin));
+    return new Authority(PemReader.certificates(certificates, origin), PemReader.key(pem, origin));
   }
 
   public X509Certificate certificate() {

@@ -12,6 +12,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import squall.platform.real.PeerSettings;
+import squall.platform.real.PemReader;
 import squall.platform.real.ServerTrust;
 
 /**
@@ -22,9 +23,9 @@ import squall.platform.real.ServerTrust;
 public record TlsFiles(List<X509Certificate> chain, PrivateKey key, Instant expiry) {
   /** Finds at start-up what would otherwise show only as failed handshakes elsewhere. */
   public static TlsFiles load(PeerSettings.Tls files) throws IOException {
-    List<X509Certificate> chain = Pem.certificates(files.certificate());
-    Instant expiry = expiry(chain, Pem.certificates(files.authority()));
-    TlsFiles loaded = new TlsFiles(chain, Pem.key(files.key()), expiry);
+    List<X509Certificate> chain = PemReader.certificates(files.certificate());
+    Instant expiry = expiry(chain, PemReader.certificates(files.authority()));
+    TlsFiles loaded = new TlsFiles(chain, PemReader.key(files.key()), expiry);
     try {
       ServerTrust.of(files.authority())
           .checkServerTrusted(chain.toArray(X509Certificate[]::new), "");

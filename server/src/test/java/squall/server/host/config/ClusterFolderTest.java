@@ -13,8 +13,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import squall.platform.real.PemReader;
 import squall.server.config.Addresses;
-import squall.server.host.security.Pem;
 
 /** What making a cluster writes, and what it leaves alone. */
 class ClusterFolderTest {
@@ -82,9 +82,9 @@ class ClusterFolderTest {
     ClusterFolder folder = new ClusterFolder(root);
     folder.issue(folder.config(), Addresses.server("b=10.0.1.6:7400", null, true));
 
-    assertThat(Pem.certificates(root.resolve("servers.pem")))
+    assertThat(PemReader.certificates(root.resolve("servers.pem")))
         .containsExactly(
-            Pem.certificates(root.resolve("a/server.pem")).getFirst(),
-            Pem.certificates(root.resolve("b/server.pem")).getFirst());
+            PemReader.certificates(root.resolve("a/server.pem")).getFirst(),
+            PemReader.certificates(root.resolve("b/server.pem")).getFirst());
   }
 }

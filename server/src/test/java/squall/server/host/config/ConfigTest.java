@@ -39,6 +39,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import squall.platform.real.PeerSettings;
+import squall.platform.real.PemReader;
 import squall.replication.Server;
 import squall.server.config.Addresses;
 import squall.server.host.security.Authority;
@@ -195,7 +196,8 @@ class ConfigTest {
         found("one", true, "a=a.example.com:7400", "b=10.0.1.5:7400", "c=203.0.113.7:7400");
     Authority authority =
         new Authority(
-            Pem.certificates(folder.authority()), Pem.key(folder.root().resolve("ca.key")));
+            PemReader.certificates(folder.authority()),
+            PemReader.key(folder.root().resolve("ca.key")));
     assertThat(isPermitted(authority.issue("x", List.of(host)).chain().getFirst(), folder))
         .isEqualTo(permitted);
   }
@@ -204,7 +206,7 @@ class ConfigTest {
   void serversCanBeAddedAtAnyHostAndTokensStillPinTheAuthority() throws Exception {
     ClusterFolder folder = found("one", true, "a=a.example.com:7400");
     Path root = folder.root();
-    X509Certificate pinned = Pem.certificates(folder.authority()).getFirst();
+    X509Certificate pinned = PemReader.certificates(folder.authority()).getFirst();
     for (String added : List.of("b=spare:7400", "c=[2001:db8::1]:7400")) {
       folder.issue(folder.config(), Addresses.server(added, null, true));
     }
@@ -220,7 +222,7 @@ class ConfigTest {
   /** The JDK applies the constraints of an authority only if that is part of the path. */
   private static boolean isPermitted(X509Certificate server, ClusterFolder folder)
       throws Exception {
-    X509Certificate authority = Pem.certificates(folder.authority()).getFirst();
+    X509Certificate authority = PemReader.certificates(folder.authority()).getFirst();
     PKIXParameters trust = new PKIXParameters(Set.of(new TrustAnchor(authority, null)));
     trust.setRevocationEnabled(false);
     CertPath path =
@@ -237,7 +239,7 @@ class ConfigTest {
   @Test
   void anAuthorityThatExpiresFirstSetsTheExpiry() throws Exception {
     Path root = found("one", true, "a=127.0.0.1:7400").root();
-    X509Certificate usual = Pem.certificates(root.resolve("ca.pem")).getFirst();
+    X509Certificate usual = PemReader.certificates(root.resolve("ca.pem")).getFirst();
     Instant soon = Instant.now().plus(Duration.ofDays(3)).truncatedTo(ChronoUnit.SECONDS);
     X500Principal name = usual.getSubjectX500Principal();
     X509CertificateHolder expiring =
@@ -251,7 +253,7 @@ class ConfigTest {
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
             .build(
                 new JcaContentSignerBuilder("SHA256withECDSA")
-                    .build(Pem.key(root.resolve("ca.key"))));
+                    .build(PemReader.key(root.resolve("ca.key"))));
     Files.writeString(
         root.resolve("ca.pem"),
         Pem.write(List.of(new JcaX509CertificateConverter().getCertificate(expiring))));
