@@ -174,6 +174,8 @@ make_server_cache() {
   local scratch server
   scratch=$(mktemp -d)
   choose_flags "$1" server
+  # Even what runs a few dozen times is compiled, so that the cache knows of it.
+  flags+=(-XX:Tier0InvokeNotifyFreqLog=4 -XX:Tier3InvocationThreshold=16 -XX:Tier3MinInvocationThreshold=16)
   server=("$jdk/bin/java" "${flags[@]}" "-XX:AOTCacheOutput=$1/server.aot" -cp "$classpath")
   RUNTIME_DIRECTORY=$scratch "$jdk/bin/java" -XX:TieredStopAtLevel=1 -XX:+UseSerialGC \
     -cp "$classpath" squall.cli.training.ServerTraining "$scratch" "${server[@]}" \

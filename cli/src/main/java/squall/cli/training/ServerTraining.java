@@ -4,17 +4,12 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.Resources;
-import io.netty.handler.ssl.JdkSslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.BindException;
 import java.net.ConnectException;
 import java.net.InetAddress;
-import java.net.Proxy;
 import java.net.ServerSocket;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -22,7 +17,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
-import javax.net.ssl.HttpsURLConnection;
 import squall.cli.Main;
 import squall.cli.Terminal;
 import squall.cli.host.Logs;
@@ -43,6 +37,7 @@ final class ServerTraining {
 
   private final ClusterFolder folder;
   private final String address;
+  private final JsonCalls json;
 
   /** Below those that any program's outgoing connection might take before a server binds it. */
   private int nextPort = ThreadLocalRandom.current().nextInt(10_000, 20_000);
@@ -55,6 +50,7 @@ final class ServerTraining {
     init.addAll(List.of("--server=trained=" + address, "--peer=trained=" + freeAddress()));
     init.addAll(List.of("--server=peer=" + freeAddress(), "--peer=peer=" + freeAddress()));
     run(init.toArray(String[]::new));
+    json = new JsonCalls("https://" + address, folder);
   }
 
   /** Takes a scratch folder, and then the command that starts the JVM to be trained. */
@@ -79,7 +75,7 @@ final class ServerTraining {
       SquallServer.start(ServerConfig.read(NamedValues.read(folder.serverConfig("peer"))));
       awaitHealth(trained);
       runScenario();
-      callAsJson();
+      json.makeAll();
     } finally {
       trained.destroy();
       trained.waitFor();
@@ -95,7 +91,7 @@ final class ServerTraining {
 
   private boolean isHealthy() throws IOException {
     try {
-      return call("/healthz", "") == 200;
+      return json.call("/healthz", "").status() == 200;
     } catch (ConnectException _) {
       return false;
     }
@@ -113,42 +109,6 @@ final class ServerTraining {
         "--dir=" + folder.root().resolveSibling("rig"),
         "--servers=https://" + address,
         "--token-file=" + folder.adminToken());
-  }
-
-  /** The rig speaks neither JSON nor HTTP/1.1. */
-  private void callAsJson() throws IOException {
-    call("/v1/jobs", "{\"key\": \"k\", \"jobs\": [{\"command\": [\"true\"]}]}");
-    call("/v1/leases", "{\"worker\": \"w\", \"slots\": 1}");
-    call("/v1/leases/renew", "{}");
-    call("/v1/query/count", "{}");
-    for (String path : List.of("/v1/jobs/none", "/v1/cluster", "/metrics")) {
-      call(path, "");
-    }
-  }
-
-  /** With no body it is a GET. Returns the status. */
-  private int call(String path, String body) throws IOException {
-    var trusting =
-        (JdkSslContext)
-            SslContextBuilder.forClient()
-                .sslProvider(SslProvider.JDK)
-                .trustManager(folder.authority().toFile())
-                .build();
-    var http =
-        (HttpsURLConnection)
-            URI.create("https://" + address + path).toURL().openConnection(Proxy.NO_PROXY);
-    try {
-      http.setSSLSocketFactory(trusting.context().getSocketFactory());
-      http.setRequestProperty(
-          "Authorization", "Bearer " + Files.readString(folder.adminToken()).strip());
-      if (!body.isEmpty()) {
-        http.setDoOutput(true);
-        http.getOutputStream().write(body.getBytes(UTF_8));
-      }
-      return http.getResponseCode();
-    } finally {
-      http.disconnect();
-    }
   }
 
   private static void run(String... command) {
