@@ -91,6 +91,11 @@ choose_flags() {
       # With training's profiles, code skips its slow, profiling form. The usual factors would leave
       # what training found lukewarm unoptimised for minutes. See journal/cold-start.md.
       flags+=(-XX:Tier0ProfileDelayFactor=1 -XX:Tier2ProfileDelayFactor=1)
+      # One quick compiler is starved on a busy core, and its queue then takes most of its time. This
+      # makes four, and CompilerThreads lowers the rest. See journal/restart-on-crowded-cores.md.
+      flags+=(-XX:CICompilerCount=12 -XX:-UseDynamicNumberOfCompilerThreads)
+      # Optimising a method repays its cost after tens of thousands of calls, and not two thousand.
+      flags+=(-XX:Tier2InvokeNotifyFreqLog=15 -XX:Tier2BackedgeNotifyFreqLog=18)
       # AOTCompileEagerly spares a cold start most of its refusals, but stalls a starved server and
       # slows a restart. Turn it on only for new servers that idle for 10 s first. See the same entry.
       return
@@ -175,7 +180,8 @@ make_server_cache() {
   scratch=$(mktemp -d)
   choose_flags "$1" server
   # Even what runs a few dozen times is compiled, so that the cache knows of it.
-  flags+=(-XX:Tier0InvokeNotifyFreqLog=4 -XX:Tier3InvocationThreshold=16 -XX:Tier3MinInvocationThreshold=16)
+  flags+=(-XX:Tier0InvokeNotifyFreqLog=4 -XX:Tier3InvocationThreshold=16 -XX:Tier3MinInvocationThreshold=16
+    -XX:Tier2InvokeNotifyFreqLog=11 -XX:Tier2BackedgeNotifyFreqLog=14)
   server=("$jdk/bin/java" "${flags[@]}" "-XX:AOTCacheOutput=$1/server.aot" -cp "$classpath")
   RUNTIME_DIRECTORY=$scratch "$jdk/bin/java" -XX:TieredStopAtLevel=1 -XX:+UseSerialGC \
     -cp "$classpath" squall.cli.training.ServerTraining "$scratch" "${server[@]}" \

@@ -13,6 +13,7 @@ import squall.cli.CliException;
 import squall.cli.ExitCode;
 import squall.cli.Terminal;
 import squall.cli.worker.ClusterNotes;
+import squall.platform.real.CompilerThreads;
 import squall.platform.real.PeerSettings;
 import squall.server.host.SquallServer;
 import squall.server.host.config.PrivateFiles;
@@ -46,6 +47,7 @@ final class ServerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    CompilerThreads.lowerOptimising();
     Thread onSignal = new Thread(this::stop, "stop");
     Runtime.getRuntime().addShutdownHook(onSignal);
     try {

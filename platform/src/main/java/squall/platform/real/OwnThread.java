@@ -18,15 +18,23 @@ import java.util.stream.Stream;
 record OwnThread(int id) {
   private static final Path TASKS = Path.of("/proc/self/task");
   private static final int SCHED_IDLE = 5;
+  private static final int PRIO_PROCESS = 0;
   private static final int MS_IN_TICK = 10;
 
   // In the file "stat", counted from the field after the name.
   private static final int USER_TICKS = 11;
   private static final int SYSTEM_TICKS = 12;
+  private static final int NICENESS = 16;
   private static final int POLICY = 38;
 
   /** One that waits for the disk is neither runnable nor asleep. */
-  record Status(String name, boolean runnable, boolean asleep, long cpuMs, boolean inIdleClass) {}
+  record Status(
+      String name,
+      boolean runnable,
+      boolean asleep,
+      long cpuMs,
+      int niceness,
+      boolean inIdleClass) {}
 
   /** None on other systems. */
   static List<OwnThread> named(String name) {
@@ -50,10 +58,17 @@ record OwnThread(int id) {
           fields.getFirst().equals("R"),
           fields.getFirst().equals("S"),
           ticks * MS_IN_TICK,
+          Integer.parseInt(fields.get(NICENESS)),
           Integer.parseInt(fields.get(POLICY)) == SCHED_IDLE);
     } catch (IOException _) {
-      return new Status("", false, true, 0, false);
+      return new Status("", false, true, 0, 0, false);
     }
+  }
+
+  /** Only a privileged process could undo it. */
+  void lowerBy(int steps) {
+    var signature = FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT);
+    LibC.call("setpriority", signature, PRIO_PROCESS, id, status().niceness() + steps);
   }
 
   /** Never for a thread that runs Java: all others would wait for it at the collector's pauses. */
