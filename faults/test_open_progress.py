@@ -24,7 +24,6 @@ class StarvedServerTest(FaultTest):
         self.assertTrue(met, f"Not within two minutes: {what}")
         self.assertEqual([], list(starved_start(History(record))), f"It answers while {what}")
 
-    @KnownIssue("outages-6", "a restart serves in time", sometimes=True)
     def test_a_restart_beside_a_dead_server_serves_in_time_under_the_audits_load(self) -> None:
         os.environ.update(self.host.env)
         plan = Plan(seed=2713, shape=SHAPES["four-tls"], faults=["restart-while-away"])
