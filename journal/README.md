@@ -88,6 +88,7 @@ A file describes the code of its own time, and its figures are of the commits th
 - [Stalls under the fleet's load](stalls-under-load.md)
 - [What bounds a server](what-bounds-a-server.md)
 - [Starting on a quarter of a core](cold-start.md)
+- [A restart on crowded cores](restart-on-crowded-cores.md)
 - [A heap that stays where it is](short-pauses.md)
 - [What only showed at size](thousand-hosts.md)
 

@@ -12,8 +12,8 @@ Test: `DiskTest.aRestartReplaysLittleHoweverManyEntriesTheLogKeeps`.
 In one run of the audit (seed 9101, on four shared cores), four restarts beside a dead server served after 4.1 to 7.6 s. The run was stopped at
 900 s, before its record was judged. A later run of three such restarts, with the same seed on four cores, took at most 4.1 s, and all its checks held.
 
-Open on crowded cores. A tester, a model, saw 7 of 12 restarts take 10 to 15.5 s with TLS under the audit's load, on a machine with three times more work than cores. With no load they took 5.3 to 5.7 s.
-Others saw up to 37 s, and up to 86 s with five clusters on eight cores. `StarvedServerTest` in `faults/` has it, as a known issue that shows only sometimes; in one run on four shared cores it saw 10.8 s.
+It then stayed open on crowded cores. A tester, a model, saw 7 of 12 restarts take 10 to 15.5 s with TLS under the audit's load, on a machine with three times more work than cores. With no load they took 5.3 to 5.7 s.
+Others saw up to 37 s, and up to 86 s with five clusters on eight cores. In one run on four shared cores `StarvedServerTest`, in `faults/`, saw 10.8 s.
 
 We then timed three restarts from the servers' logs (seed 2713, with TLS; the servers and the load on three cores of an overloaded machine; one run).
 
@@ -31,3 +31,6 @@ A later run, with three servers and the load on four cores of a crowded host, to
 Putting the optimising compiler in the idle class until the server has caught up would save about a quarter. It was not built: a starved compiler thread can hold up a safepoint, and so the whole server.
 
 Cost: more saves and small flushes under load. Capacity was not measured again.
+
+The cause on crowded cores was that [the JVM's quick compiler starved](../restart-on-crowded-cores.md), so that the server stayed in the interpreter. That is mended, and a restart takes half the CPU.
+Test: `test_a_restart_beside_a_dead_server_serves_in_time_under_the_audits_load`, whose steps took 12 s without the fix. A server still needs about two thirds of a core to serve within 10 s.
