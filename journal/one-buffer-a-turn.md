@@ -37,8 +37,10 @@ It charges the connection's window by a negative increment, which Netty allows b
 ## Reads that fell behind in a slow spell
 
 In the worst spell of the run at x2, reads were 1,500 and then 2,700 behind, and their p99 was 578 ms against the submissions' 407. In calm times reads are the quicker.
-Once entries take over about 55 ms, [a loop kept room for only 6,000 reads a second](refusing-reads.md#slow-entries-are-not-always-overload). Each survivor had 10,000 on eight connections, which fall on its two loops at random.
-On simulated time, 8,000 a second were 3,678 behind after 2 s of entries that took 90 ms. The limit is now 9,000, and under 800 are. We infer that this is what the run met.
+Once entries take over about 55 ms, [a loop kept room for only 6,000 reads a second](refusing-reads.md#slow-entries-are-not-always-overload). Two survivors have 5,000 on each loop at x2, which leaves little to catch up with, and 6,250 at x2.5.
+On simulated time, 8,000 a second were 3,678 behind after 2 s of entries that took 90 ms. The limit is now 9,000, and under 800 are.
+
+We guessed that the readers' eight connections had fallen unevenly on a server's two loops, and put one past the limit. The profile then showed the loops within 7% of each other. So the limit can only have slowed that spell's end.
 
 A flood gets that room too. So `read-flood.toml` ran at x0.7 on one server of one core, once with all of these changes and once without. It answered 1,157,000 of the flood's reads against 539,000,
 and the submissions' worst p99 was 82 ms against 117. The host was busy, so that shows only that no harm stood out.

@@ -97,9 +97,8 @@ class LastingOverloadTest {
     assertThat(readers.answered / MEASURE_S).isGreaterThan(1_980);
   }
 
-  /** Readers' few connections fall unevenly on the loops, so one may have most of a busy day's. */
   @Test
-  void aSlowSpellLeavesNoBacklogOfReadsOnTheBusierLoop() {
+  void aSlowSpellLeavesABusyLoopNoBacklogOfReads() {
     SimulatedPort port = new SimulatedPort(100_000);
     Crowd readers = new Crowd(port, port.read, 6, 8_000);
     port.beatMs = 25;
