@@ -43,6 +43,10 @@ final class Answers implements ReportListener {
   private final Loop loop;
   private final Linger beat;
   private final StreamObserver<ServerMessage> worker;
+
+  /** Of the loop that has its socket. */
+  private final int loopNumber;
+
   private final BooleanSupplier awaitsGrants;
 
   /** How long an answer may wait for those from other partitions. */
@@ -58,15 +62,21 @@ final class Answers implements ReportListener {
   private long awaitedSinceMs;
   private long explainedMs = Long.MIN_VALUE / 2;
   private boolean flushQueued;
+  private boolean awaitsTurn;
   private Loop.@Nullable Timer gathering;
   private long gatheredMs;
   private boolean closed;
 
   Answers(
-      Loop loop, Linger beat, StreamObserver<ServerMessage> worker, BooleanSupplier awaitsGrants) {
+      Loop loop,
+      Linger beat,
+      StreamObserver<ServerMessage> worker,
+      int loopNumber,
+      BooleanSupplier awaitsGrants) {
     this.loop = loop;
     this.beat = beat;
     this.worker = worker;
+    this.loopNumber = loopNumber;
     this.awaitsGrants = awaitsGrants;
   }
 
@@ -81,6 +91,24 @@ final class Answers implements ReportListener {
       }
     }
     return next();
+  }
+
+  /** The same, unless its socket's loop takes turns. It then leaves in the next of those. */
+  private ServerMessage.Builder inTurn() {
+    if (!beat.takesTurns(loopNumber)) {
+      return soon();
+    }
+    if (!awaitsTurn) {
+      awaitsTurn = true;
+      beat.at(beat.nextTurn(loopNumber, loop.nowMs()), this::onTurn);
+    }
+    return next();
+  }
+
+  private void onTurn() {
+    if (awaitsTurn) {
+      flush();
+    }
   }
 
   /** The next message, for what can ride on it whenever it leaves. */
@@ -137,20 +165,22 @@ final class Answers implements ReportListener {
     awaited--;
     boolean isLast = awaited == 0 && !awaitsGrants.getAsBoolean() && !beat.jobsAreShort();
     boolean isUnhurried = gatherMs > 0 && !beat.jobsAreShort();
-    return gather(urgent || isLast, isUnhurried ? Math.max(gatherMs, UNHURRIED_MS) : gatherMs);
+    return urgent
+        ? soon()
+        : gather(isLast, isUnhurried ? Math.max(gatherMs, UNHURRIED_MS) : gatherMs);
   }
 
   /** No lease is on its way any more. */
   void expectNoLease() {
     if (awaited == 0 && gathering != null && !beat.jobsAreShort()) {
-      var _ = soon();
+      var _ = inTurn();
     }
   }
 
   /** The next message, which unless it is ready waits a little for the answers still to come. */
   private ServerMessage.Builder gather(boolean ready, int waitMs) {
     if (ready || waitMs == 0) {
-      return soon();
+      return inTurn();
     }
     if (gathering == null || loop.nowMs() + waitMs < gatheredMs) {
       if (gathering != null) {
@@ -196,6 +226,7 @@ final class Answers implements ReportListener {
     unsent = null;
     leaseBytes = 0;
     flushQueued = false;
+    awaitsTurn = false;
   }
 
   @Override

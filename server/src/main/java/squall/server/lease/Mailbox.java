@@ -5,6 +5,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
 import squall.platform.Loop;
+import squall.server.call.SocketLoop;
 import squall.server.route.Linger;
 
 /**
@@ -35,12 +36,12 @@ final class Mailbox implements Executor {
   }
 
   /**
-   * Until when workers' next messages may lie in their sockets, and still be in time for the beat
-   * that they would wait for here. Any thread may ask.
+   * Until when workers' next messages may lie in a loop's sockets, and still be in time for its
+   * next turn. Any thread may ask.
    */
-  long unreadUntilMs() {
+  long unreadUntilMs(SocketLoop reader) {
     long now = loop.nowMs();
-    long dueMs = beat.nextForWorkers(now + READING_MS + 1);
+    long dueMs = beat.nextTurn(reader.number(), now + READING_MS + 1);
     boolean isSlow = beat.nextForWorkers(dueMs + 1) - dueMs > 2 * READING_MS;
     return isSlow ? dueMs - READING_MS : now;
   }

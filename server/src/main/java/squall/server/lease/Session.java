@@ -82,13 +82,20 @@ public final class Session implements Pull.Taker, Credits.Asker {
   private boolean leavesWhenMovable;
   private boolean closed;
 
-  Session(Sessions sessions, Hello hello, int secret, StreamObserver<ServerMessage> worker) {
+  Session(
+      Sessions sessions,
+      Hello hello,
+      int secret,
+      StreamObserver<ServerMessage> worker,
+      int loopNumber) {
     this.sessions = sessions;
     this.hello = hello;
     slots = hello.getSlots();
     price = hello.getPrice();
     pull = Pull.standing(hello, secret, this);
-    answers = new Answers(sessions.loop, sessions.partitions.beat(), worker, pull::awaitsGrants);
+    answers =
+        new Answers(
+            sessions.loop, sessions.partitions.beat(), worker, loopNumber, pull::awaitsGrants);
   }
 
   void hear(WorkerMessage message, Renewer.@Nullable Renewal renewal) {

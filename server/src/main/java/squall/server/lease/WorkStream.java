@@ -109,8 +109,10 @@ final class WorkStream implements StreamObserver<WorkerMessage> {
     if (!first.hasHello()) {
       throw Refusal.Kind.INVALID.because("The first message of a Work stream must have a hello.");
     }
+    int loopNumber = sockets == null ? SocketLoop.OF_CALLERS : sockets.number();
     Session created =
-        new Session(sessions, Hellos.checked(first.getHello()), first.getSecret(), worker);
+        new Session(
+            sessions, Hellos.checked(first.getHello()), first.getSecret(), worker, loopNumber);
     session = created;
     sessions.mailbox.execute(() -> sessions.add(created));
     return created;
@@ -155,7 +157,7 @@ final class WorkStream implements StreamObserver<WorkerMessage> {
       readOn();
     }
     if (sockets != null) {
-      sockets.restUntil().accept(sessions.mailbox.unreadUntilMs());
+      sockets.restUntil().accept(sessions.mailbox.unreadUntilMs(sockets));
     }
   }
 

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import squall.platform.Loop;
+import squall.server.call.SocketLoop;
 
 /**
  * When a server sends. A message or an entry costs about the same whatever it holds, so load slows
@@ -15,7 +16,7 @@ import squall.platform.Loop;
  * front's loop owns it, but any thread may ask when something leaves.
  *
  * <p>A large fleet's commands would come in bursts that callers wait behind, so there the
- * partitions take turns.
+ * partitions take turns, and so do the workers' loops.
  *
  * <p>See journal/quiet-links.md and journal/taking-turns.md.
  */
@@ -29,6 +30,9 @@ public final class Linger {
 
   /** A large fleet's commands wait for twice as many beats, in which each partition has a turn. */
   private static final int BEATS_IN_ROUND = 2 * BEATS_FOR_GRANTS;
+
+  /** Its workers' loops each work in one of so many beats, and leave the other cores to callers. */
+  private static final int TURNS_OF_WORKERS_LOOPS = 3;
 
   /** From this many at a server, their saves take milliseconds to send, sync and apply. */
   private static final int BUSY_SLOTS_OF_A_LARGE_FLEET = 100_000;
@@ -221,6 +225,18 @@ public final class Linger {
   /** When to hand workers' messages to the front. Grants that follow from them await a beat too. */
   public long nextForWorkers(long ms) {
     return roundUp(ms, jobsAreShort ? Math.ceilDiv(fleetMs, BEATS_FOR_GRANTS) : fleetMs);
+  }
+
+  /** Whether the {@link SocketLoop} with this number reads and answers only in its turns. */
+  public boolean takesTurns(int loopNumber) {
+    return isLarge && loopNumber != SocketLoop.OF_CALLERS;
+  }
+
+  /** The first of the workers' beats, from a time on, in which that loop has a turn. */
+  public long nextTurn(int loopNumber, long ms) {
+    return takesTurns(loopNumber)
+        ? roundUp(ms, SLOWEST_MS * TURNS_OF_WORKERS_LOOPS, SLOWEST_MS * loopNumber)
+        : nextForWorkers(ms);
   }
 
   /**

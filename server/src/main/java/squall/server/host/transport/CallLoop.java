@@ -42,7 +42,10 @@ final class CallLoop {
     this.thread = thread;
     this.guard = guard;
     SocketLoop own = guard.asLent(thread);
-    lent = own == null ? null : new SocketLoop(own.loop(), ms -> restUnlessNeeded(own, ms));
+    lent =
+        own == null
+            ? null
+            : new SocketLoop(own.loop(), ms -> restUnlessNeeded(own, ms), own.number());
     unsent = new UnsentReplies(unsentBytes);
     backlog = new StreamBacklog(this, unsentBytes / 2);
     long strangersBytes = Math.max(LEAST_UNCHARGED_BYTES, unsentBytes / 8);

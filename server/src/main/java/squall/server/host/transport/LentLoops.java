@@ -11,6 +11,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import squall.platform.Loop;
@@ -30,12 +32,23 @@ public final class LentLoops {
 
   /** The event loops that are made with the result are lent. */
   public IoHandlerFactory lend(IoHandlerFactory plain) {
+    return lend(plain, () -> SocketLoop.OF_CALLERS);
+  }
+
+  /** The same, for loops that no caller waits for. */
+  public IoHandlerFactory lendForWorkers(IoHandlerFactory plain) {
+    return lend(plain, new AtomicInteger()::getAndIncrement);
+  }
+
+  private IoHandlerFactory lend(IoHandlerFactory plain, IntSupplier numbers) {
     return thread -> {
       RestingSockets sockets = new RestingSockets(plain.newHandler(thread));
       loops.put(
           thread,
           new SocketLoop(
-              new Lent((EventLoop) thread), ms -> sockets.restFor(ThreadLoop.nanosUntil(ms))));
+              new Lent((EventLoop) thread),
+              ms -> sockets.restFor(ThreadLoop.nanosUntil(ms)),
+              numbers.getAsInt()));
       return sockets;
     };
   }
