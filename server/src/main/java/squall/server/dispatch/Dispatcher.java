@@ -389,9 +389,14 @@ public final class Dispatcher {
     if (line.available() <= LanePicker.SHORT_LINE) {
       partitions.beat().hurryGrant();
     }
-    partitions.send(
-        lane.partition(),
-        new PartitionCommand.GrantJobs(grant, new Asked(pull, line, lane, jobs, expectedBytes)));
+    var command =
+        new PartitionCommand.GrantJobs(grant, new Asked(pull, line, lane, jobs, expectedBytes));
+    if (pull.isNewMachine) {
+      pull.isNewMachine = false;
+      partitions.sendOutOfTurn(lane.partition(), command);
+    } else {
+      partitions.send(lane.partition(), command);
+    }
   }
 
   private static long mostBytes(long expectedBytes) {

@@ -88,6 +88,9 @@ public final class Pull {
   private final Map<String, Long> resources = new HashMap<>(0);
   Set<String> failedSetups = Set.of();
 
+  /** Its machine has just joined the fleet, and no job has been asked for. */
+  boolean isNewMachine;
+
   int grantsInFlight;
   long openUntilMs;
 
@@ -123,6 +126,7 @@ public final class Pull {
     traits = PlacementKeys.of(machine);
     this.taker = taker;
     this.oneOff = oneOff;
+    isNewMachine = !oneOff && !machine.getReconnect();
     eligibility = new Eligibility(machine, oneOff);
     memoryMib = machine.getMemoryMib() == 0 ? UNLIMITED : 0;
   }

@@ -119,8 +119,9 @@ final class Answers implements ReportListener {
     return unsent;
   }
 
-  void add(List<ByteString> granted) {
-    var _ = gather(awaited == 0 || beat.jobsAreShort(), gatherMs);
+  void add(List<ByteString> granted, boolean machineIsIdle) {
+    boolean ready = awaited == 0 || beat.jobsAreShort();
+    var _ = ready && machineIsIdle ? soon() : gather(ready, gatherMs);
     for (ByteString lease : granted) {
       leases.add(lease);
       leaseBytes += lease.size();

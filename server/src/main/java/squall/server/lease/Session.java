@@ -290,7 +290,7 @@ public final class Session implements Pull.Taker, Credits.Asker {
       sessions.partitions.beat().noteFilled(leases.size());
     }
     tellOfStore();
-    answers.add(leases);
+    answers.add(leases, busySlots == 0);
   }
 
   /** Its jobs are not to see the store, and it may reach one that has moved. */

@@ -174,6 +174,11 @@ public final class Linger {
     return jobsAreShort;
   }
 
+  /** Whether the partitions take turns. */
+  boolean isLarge() {
+    return isLarge;
+  }
+
   /** The longest that a report waits for an entry on a busy link. */
   public int reportsMs() {
     return fleetMs * inWholeRounds(beatsForReports);

@@ -112,6 +112,11 @@ final class PartitionBatcher {
   }
 
   void send(PartitionCommand command) {
+    send(command, command.traffic());
+  }
+
+  /** It leaves no later than a command of that other kind would. */
+  void send(PartitionCommand command, Traffic pace) {
     Waitlist line = line(command.traffic());
     if (line.isFull()) {
       command.failed(() -> full(line));
@@ -119,7 +124,7 @@ final class PartitionBatcher {
     }
     Waiting waiting = new Waiting(command, loop.nowMs());
     line.add(waiting);
-    plan(line, waiting.arrivedMs);
+    plan(line, pace, waiting.arrivedMs);
   }
 
   void renew(long batch, int index, int epoch, RenewalListener listener, long now) {
@@ -277,14 +282,14 @@ final class PartitionBatcher {
   }
 
   /** Makes sure that an entry leaves no later than this line wants one to. */
-  private void plan(Waitlist line, long now) {
+  private void plan(Waitlist line, Traffic pace, long now) {
     if (!line.canSend() || !hasFreePlace()) {
       return;
     }
     long dueMs =
         line.bytes() >= WORTHWHILE_BYTES
             ? now
-            : beat.nextFor(line.traffic, partition, lastSentMs, timetable.arrivalMs(now));
+            : beat.nextFor(pace, partition, lastSentMs, timetable.arrivalMs(now));
     long atMs = Math.max(dueMs, pausedUntilMs);
     if (atMs < sendAtMs) {
       sendAtMs = atMs;
@@ -295,7 +300,7 @@ final class PartitionBatcher {
   private void planAll() {
     long now = loop.nowMs();
     for (Waitlist line : lines) {
-      plan(line, now);
+      plan(line, line.traffic, now);
     }
   }
 

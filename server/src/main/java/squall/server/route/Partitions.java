@@ -152,6 +152,11 @@ public final class Partitions {
     links.get(partition).send(command);
   }
 
+  /** Where the partitions take turns, it does not wait for that one's. Such must be few. */
+  public void sendOutOfTurn(int partition, PartitionCommand command) {
+    links.get(partition).send(command, beat.isLarge() ? Traffic.ACTIONS : command.traffic());
+  }
+
   /** Extends leases, of any partitions. */
   public void renew(FlatLeases leases, RenewalListener listener) {
     long now = loop.nowMs();

@@ -65,6 +65,23 @@ class TakingTurnsTest {
     assertThat(machine.longestRestMs).isBetween(1L, 10L);
   }
 
+  @Test
+  void aNewMachinesFirstJobWaitsForNoTurn() {
+    fillTheFleet();
+    Machine busy = withJobs(0);
+    submit("waiting", 20);
+
+    for (int number = 0; number < 10; number++) {
+      Machine joined = new Machine(number % 3, "new" + number, 0);
+      busy.renew();
+      cluster.advance(117);
+      busy.renew();
+      joined.offer(1);
+      cluster.advance(30);
+      assertThat(joined.leases).hasSize(1);
+    }
+  }
+
   private void fillTheFleet() {
     for (int number = 0; number < 500; number++) {
       var _ = new Machine(SocketLoop.OF_CALLERS, "full" + number, SLOTS);
@@ -74,16 +91,19 @@ class TakingTurnsTest {
 
   private Machine withJobs(int loopNumber) {
     Machine machine = new Machine(loopNumber, "m" + loopNumber, 0);
-    machine.stream.onNext(
-        WorkerMessage.newBuilder().setOffer(Offer.newBuilder().setSlots(8)).build());
-    for (int key = 0; key < 8; key++) {
-      var request = SubmitRequest.newBuilder().setKey(loopNumber + "k" + key);
+    machine.offer(8);
+    submit("for" + loopNumber, 8);
+    assertThat(machine.leases).hasSize(8);
+    return machine;
+  }
+
+  private void submit(String name, int jobs) {
+    for (int key = 0; key < jobs; key++) {
+      var request = SubmitRequest.newBuilder().setKey(name + "k" + key);
       request.addJobs(JobSpec.newBuilder().addCommand("true"));
       var _ = cluster.call(cluster.front(0).jobs()::submit, request.build());
     }
     cluster.advance(500);
-    assertThat(machine.leases).hasSize(8);
-    return machine;
   }
 
   private void renew(List<Machine> machines) {
@@ -118,6 +138,11 @@ class TakingTurnsTest {
     private void rest(long untilMs) {
       restsUntilMs.add(untilMs);
       longestRestMs = Math.max(longestRestMs, untilMs - clock.nowMs());
+    }
+
+    void offer(int slots) {
+      stream.onNext(
+          WorkerMessage.newBuilder().setOffer(Offer.newBuilder().setSlots(slots)).build());
     }
 
     void forget() {
