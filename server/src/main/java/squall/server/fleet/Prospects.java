@@ -3,6 +3,7 @@ package squall.server.fleet;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.Collection;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -50,6 +51,9 @@ public final class Prospects implements OtherMachines {
 
   private static final int MOST_IN_SECOND = 50;
 
+  /** A large fleet's totals change slowly, so an answer is kept for 1 ms for so many sessions. */
+  private static final int SESSIONS_IN_MS = 5;
+
   private record Known(Prospect prospect, long atMs) {}
 
   private final FrontParts parts;
@@ -71,7 +75,7 @@ public final class Prospects implements OtherMachines {
     this.parts = parts;
     this.sessions = sessions;
     this.idleSlots = idleSlots;
-    Recent<Shape, Prospect> own = new Recent<>(parts.loop(), sessions, this::count);
+    Recent<Shape, Prospect> own = Recent.sliced(parts.loop(), sessions, this::count);
     survey = new Survey<>(parts, "prospect", Shape.parser(), Prospect.parser(), own);
   }
 
@@ -158,7 +162,7 @@ public final class Prospects implements OtherMachines {
     Shape shape = rounded(exact);
     Known last = known.get(shape);
     long ageMs = last == null ? Long.MAX_VALUE : parts.loop().nowMs() - last.atMs;
-    if (ageMs > KEEP_MS) {
+    if (ageMs > Math.max(KEEP_MS, sessions.count() / SESSIONS_IN_MS)) {
       var _ = ask(shape);
     }
     // The others may have been full then, and be idle now.
@@ -214,24 +218,26 @@ public final class Prospects implements OtherMachines {
         .build();
   }
 
-  private Prospect count(Shape shape) {
-    long nowMs = parts.loop().nowMs();
-    int machines = 0;
-    long room = 0;
-    double freedSlots = 0;
-    for (Session session : sessions.alive().filter(it -> couldTake(it, shape)).toList()) {
-      machines++;
-      if (!session.speed().finding().isSlow() && !session.pull().isKeptAbove(Integer.MIN_VALUE)) {
-        room += session.pull().roomAfter(shape, List.of());
-        freedSlots += session.speed().turnover(nowMs);
-      }
-    }
-    return Prospect.newBuilder()
-        .setMachines(machines)
-        .setIncomplete(sessions.countLate() > 0)
-        .setRoom(room)
-        .setTurnover((long) Math.ceil(freedSlots / shape.getSlots()))
-        .build();
+  private CompletableFuture<Prospect> count(Shape shape) {
+    Prospect.Builder sum = Prospect.newBuilder();
+    DoubleSummaryStatistics freedSlots = new DoubleSummaryStatistics();
+    return sessions
+        .visitAlive(
+            session -> {
+              if (couldTake(session, shape)) {
+                sum.setMachines(sum.getMachines() + 1);
+                if (!session.speed().finding().isSlow()
+                    && !session.pull().isKeptAbove(Integer.MIN_VALUE)) {
+                  sum.setRoom(sum.getRoom() + session.pull().roomAfter(shape, List.of()));
+                  freedSlots.accept(session.speed().turnover(parts.loop().nowMs()));
+                }
+              }
+            })
+        .thenApply(
+            late ->
+                sum.setIncomplete(late > 0)
+                    .setTurnover((long) Math.ceil(freedSlots.getSum() / shape.getSlots()))
+                    .build());
   }
 
   private static boolean couldTake(Session session, Shape shape) {

@@ -1,8 +1,7 @@
 package squall.server.fleet;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import squall.api.MovableJob;
 import squall.api.MovableJobs;
 import squall.api.Slowness;
@@ -57,7 +56,7 @@ public final class SlowMachines {
             "speed",
             SpeedQuestion.parser(),
             SpeedCensus.parser(),
-            question -> completedFuture(ownCensus(question)));
+            this::ownCensus);
   }
 
   public void hear(Session session, SpeedReport report) {
@@ -148,12 +147,11 @@ public final class SlowMachines {
     parts.loop().schedule(pauseMs, () -> censusPlanned = false);
   }
 
-  private SpeedCensus ownCensus(SpeedQuestion question) {
+  private CompletableFuture<SpeedCensus> ownCensus(SpeedQuestion question) {
     tables.fade(parts.loop().nowMs() - fadedMs);
     fadedMs = parts.loop().nowMs();
     SpeedCensus.Builder census = SpeedCensus.newBuilder();
-    sessions.alive().forEach(session -> session.speed().addTo(census));
     tables.addTo(census, question.getKindsList());
-    return census.build();
+    return sessions.visitAlive(session -> session.speed().addTo(census)).thenApply(_ -> census.build());
   }
 }
