@@ -51,12 +51,7 @@ public final class SlowMachines {
     this.prospects = prospects;
     fadedMs = parts.loop().nowMs();
     censuses =
-        new Survey<>(
-            parts,
-            "speed",
-            SpeedQuestion.parser(),
-            SpeedCensus.parser(),
-            this::ownCensus);
+        new Survey<>(parts, "speed", SpeedQuestion.parser(), SpeedCensus.parser(), this::ownCensus);
   }
 
   public void hear(Session session, SpeedReport report) {
@@ -152,6 +147,8 @@ public final class SlowMachines {
     fadedMs = parts.loop().nowMs();
     SpeedCensus.Builder census = SpeedCensus.newBuilder();
     tables.addTo(census, question.getKindsList());
-    return sessions.visitAlive(session -> session.speed().addTo(census)).thenApply(_ -> census.build());
+    return sessions
+        .visitAlive(session -> session.speed().addTo(census))
+        .thenApply(_ -> census.build());
   }
 }

@@ -112,9 +112,10 @@ public final class ApiServer implements AutoCloseable {
     this.options = options;
     this.metrics = metrics;
     LentLoops lent = threads.lent();
-    IoHandlerFactory sockets = lent == null ? sockets() : lent.lend(sockets());
-    workerLoops = loops(options.workerLoops(), "workers", sockets);
-    callerLoops = loops(options.callerLoops(), "callers", sockets);
+    IoHandlerFactory ofWorkers = lent == null ? sockets() : lent.lendForWorkers(sockets());
+    IoHandlerFactory ofCallers = lent == null ? sockets() : lent.lend(sockets());
+    workerLoops = loops(options.workerLoops(), "workers", ofWorkers);
+    callerLoops = loops(options.callerLoops(), "callers", ofCallers);
     connections = new Connections(options.maxConnections());
     guard =
         new CallGuard(
