@@ -212,7 +212,9 @@ public final class Connection {
 
   /** The server confirms no renewals, so another is to be tried beside it. */
   void lookElsewhere() {
-    if (!moving) {
+    if (!moving && !scouts.areLooking()) {
+      // Or the first scout might go to this very server, if it was not the one that was tried last.
+      lastTried = server;
       scouts.begin();
     }
   }
