@@ -57,6 +57,9 @@ public final class Linger {
   /** A slower beat makes longer entries, so it lasts until they take this part of it. */
   private static final double QUICK_ENTRY_PART = 0.7;
 
+  /** A large fleet's server needs room for its storms, so its entries count as this much slower. */
+  private static final double CAUTION_WHEN_LARGE = 1.5;
+
   // One pause of the collector must not change the beat.
   private static final int ENTRY_TIMES_AVERAGED = 8;
   private static final int LONGEST_COUNTED_MS = 30;
@@ -122,9 +125,10 @@ public final class Linger {
   /** Called a few times a second, with the time that entries now take. */
   void noteEntryMs(long entryMs) {
     usualEntryMs += (Math.min(entryMs, LONGEST_COUNTED_MS) - usualEntryMs) / ENTRY_TIMES_AVERAGED;
-    if (loadMs < STRAINED_CALLS_MS && usualEntryMs >= 2 * loadMs) {
+    double countedMs = isLarge ? CAUTION_WHEN_LARGE * usualEntryMs : usualEntryMs;
+    if (loadMs < STRAINED_CALLS_MS && countedMs >= 2 * loadMs) {
       loadMs *= 2;
-    } else if (loadMs > CALM_CALLS_MS && usualEntryMs < QUICK_ENTRY_PART * loadMs) {
+    } else if (loadMs > CALM_CALLS_MS && countedMs < QUICK_ENTRY_PART * loadMs) {
       loadMs /= 2;
     }
   }

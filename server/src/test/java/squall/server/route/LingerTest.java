@@ -98,7 +98,7 @@ class LingerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"3, 10, 2", "15, 10, 2", "30, 5, 3"})
+  @CsvSource({"3, 10, 2", "10, 10, 2", "15, 5, 3"})
   void aLargeFleetsPartitionsTakeTurnsOnTheCallersBeats(int entryMs, int turns, int mostAtOnce) {
     world.runFor(1_000);
     beat.review(5_000, 125_000, 125_000);
