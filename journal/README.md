@@ -70,6 +70,7 @@ A file describes the code of its own time, and its figures are of the commits th
 
 - [One pipeline for a call](one-pipeline.md)
 - [Fewer exchanges with each machine](fewer-exchanges.md)
+- [A large fleet's work takes turns](taking-turns.md)
 - [Fewer wake-ups, and a longer beat under strain](fewer-wake-ups.md)
 - [Beats that follow the load, and fewer checks](quiet-links.md)
 - [A tick, against waking for each message](one-tick.md). **Superseded:** it lost, and [one pipeline](one-pipeline.md) has what came instead
