@@ -161,10 +161,10 @@ final class Applier implements ReplicatedStateMachine.CommandLog {
     }
   }
 
-  /** Takes a step toward a save that is due. Entries are applied between the steps. */
-  void saveIfDue() {
+  /** Takes a step toward a save, and says so, if one is due. Entries come between the steps. */
+  boolean saveIfDue() {
     if (keyspace.saving() || !isSaveDue()) {
-      return;
+      return false;
     }
     long beganMs = context.loop.nowMs();
     boolean ready = machine.prepareSave(0);
@@ -172,6 +172,7 @@ final class Applier implements ReplicatedStateMachine.CommandLog {
     if (ready || keyspace.bufferedBytes() >= saveBytes() * BUFFERS_WHILE_PREPARING) {
       save(0, () -> {});
     }
+    return true;
   }
 
   private boolean isSaveDue() {
@@ -242,7 +243,10 @@ final class Applier implements ReplicatedStateMachine.CommandLog {
       long beganMs = context.loop.nowMs();
       apply(entry);
       spentMs += context.loop.nowMs() - beganMs;
-      saveIfDue();
+      if (saveIfDue()) {
+        // A step takes as long as a whole turn.
+        usedBytes = Math.max(usedBytes, limitBytes);
+      }
     }
     log.evictBodies(applied);
     return usedBytes;
