@@ -10,26 +10,20 @@
 #   CHECKER   HOST:PORT, where the checker listens
 #   START_AT  when the scenario begins, in Unix time: a minute after the last host is started
 #   SCENARIO, SCALE, FLEET_PARTS, CLIENT_PARTS
-#   RESULTS   a folder for the report, the logs and each second's counters
+#   RESULTS   a folder for the report, the logs, the counters and the trace
 #   STATE     a new folder, for a server's data and the checker's list of jobs
 set -euo pipefail
 
 squall=$(dirname "$0")/../squall
 floor=$(dirname "$0")/host_floor.py
+counters=$(dirname "$0")/host_counters.py
 role=${1:?Give a role: server, fleet, clients or checker}
 run=("${SCENARIO:?}" "--scale=${SCALE:?}" "--start-at=${START_AT:?}")
 IFS=, read -ra servers <<<"${SQUALL_SERVERS:?}"
 SQUALL_TOKEN=$(<"${CLUSTER:?}/admin.token")
 export SQUALL_TOKEN
+export SQUALL_JAVA_OPTS="-Dsquall.rig.trace=${RESULTS:?}/trace ${SQUALL_JAVA_OPTS:-}"
 mkdir -p "${RESULTS:?}" "${STATE:?}"
-
-# They tell a host that is short of CPU, or whose network drops packets, from a slow server.
-record_counters() {
-  while sleep 1; do
-    printf 'time %(%s)T\n'
-    grep -hE '^(cpu |Tcp: [0-9]|Udp: [0-9]|pgpgout )' /proc/stat /proc/net/snmp /proc/vmstat
-  done >"$RESULTS/counters"
-}
 
 part() {
   "$squall" rig part "${run[@]}" "--checker=${CHECKER:?}" "--dir=$RESULTS" "$@"
@@ -41,7 +35,10 @@ for url in "${servers[@]#*://}"; do
   floors+=("${url%:*}:$((${url##*:} + 100))")
 done
 
-record_counters &
+# They tell a host that is short of CPU, or whose network drops packets, from a slow server.
+watched=()
+[[ $role != server ]] || watched=("${servers[$2 - 1]}")
+SQUALL_CA_FILE=$CLUSTER/ca.pem "$counters" "${watched[@]}" >"$RESULTS/counters" &
 trap 'jobs -pr | xargs -r kill' EXIT
 
 case $role in
@@ -56,7 +53,7 @@ case $role in
     # A pause of their own would be counted against the servers. Machines make too much garbage for this.
     # A VM may stall for seconds when memory is first used, so that is done before the start.
     heap="-Xms6g -Xmx6g -XX:+AlwaysPreTouch"
-    export SQUALL_JAVA_OPTS="-XX:-UseG1GC -XX:-UseCompressedOops -XX:+UseZGC $heap ${SQUALL_JAVA_OPTS:-}"
+    export SQUALL_JAVA_OPTS="-XX:-UseG1GC -XX:-UseCompressedOops -XX:+UseZGC $heap $SQUALL_JAVA_OPTS"
     part "--part=clients:$2/${CLIENT_PARTS:?}"
     ;;
   checker)

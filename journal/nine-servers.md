@@ -305,3 +305,15 @@ But eight connections for each caller suggests that a starved client takes its o
 - **The checkpoints' p99** is mostly not of that kind: without replaced saves it was 10 to 13.6 s by source in run 12, and 7.3 to 9.3 s in run 13. We had guessed that workers reported only every 10 s. The fleet's packets never fell by over an eighth in any 10 s, which does not support that for most machines at once. No metric shows that pace, or the wait for credit.
 - **First jobs.** After the fault the fleet opened 1.3 connections for each new machine in run 12, and 1.7 in run 13, in calm seconds. In run 13 it rose from 555 s on, to over five, as first three and then five of six servers held their 16,604 workers. Some of those may be old machines'.
   A seventh of the new machines came in that time, and the host of an eighth of the fleet lacked three to four of its six cores from 460 s. Either could give a p99 of 4.9 s. Nothing singles out a cause for run 12's 1.03 s.
+
+## The fourth round
+
+### The questions, written before the runs
+
+Servers no longer [start work again because they are slow](being-slow-cancels-nothing.md). That was shown with 10,000 machines on one host, which cannot hold 130,000 connections and nine servers with cores of their own.
+
+1. With those fixes, does `release-day-zone.toml` at x3.25 keep every healthy lease, answer every call within 5 s, and from 10 s after the loss stay within twice the trivial program's p99?
+2. Where it does not, which machine, server and partition was it, and what did they wait for? The rig now keeps a trace of single events for that.
+3. After this round's changes, the same again.
+
+Each run has the same 24 machines as before, and they are given back after it.

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
 import java.util.function.IntPredicate;
 import squall.api.JobState;
+import squall.rig.trace.Trace;
 
 /** The machines and the leases that they hold. It works out which of their work was useful. */
 final class Holders {
@@ -82,6 +83,7 @@ final class Holders {
     machine.busySlots += attempt.slots;
     if (!machine.hadWork) {
       machine.hadWork = true;
+      Trace.note(attempt.startedMs, "first-job", attempt.machine, machine.joinedMs);
       becameBusy(machine, attempt.startedMs, false);
     }
     if (!machine.wasFull && machine.busySlots >= machine.slots) {
@@ -104,6 +106,7 @@ final class Holders {
         && !job.cancelAsked
         && machine.wellSince(attempt.startedMs - RECOVERY_MS)) {
       findings.healthyLeaseLost(atMs);
+      Trace.note(atMs, "lost", attempt.machine, job.id, attempt.epoch, attempt.startedMs);
     }
     long untilMs = Math.max(attempt.startedMs, Math.min(atMs, attempt.outlivedMs));
     findings.held(job.source, attempt.queue, attempt.startedMs, untilMs);

@@ -13,6 +13,7 @@ import squall.rig.history.Event;
 import squall.rig.history.Granted;
 import squall.rig.history.Mark;
 import squall.rig.history.Read;
+import squall.rig.trace.Trace;
 
 /**
  * Checks each thing seen of a job against all else that is known of it. Every rule needs two
@@ -102,8 +103,24 @@ final class JobRules {
     if (attempt.runsFreely()) {
       long madeMs = attempt.reachedMs(event.getSaved().getWorkMs());
       findings.saved(job.source, event.getAtMs(), event.getAtMs() - madeMs, workSinceLastMs);
+      traceSave(event, madeMs, workSinceLastMs);
     }
     reached(job, Stage.running(event.getEpoch()), event);
+  }
+
+  /** Notes the saves of one machine in 500, and all that come a minute's work after the last. */
+  private static void traceSave(Event save, long madeMs, long workSinceLastMs) {
+    if (save.getMachine() % 500 == 0 || workSinceLastMs > 60_000) {
+      Trace.note(
+          save.getAtMs(),
+          "saved",
+          save.getMachine(),
+          save.getJob(),
+          save.getEpoch(),
+          madeMs,
+          save.getSentMs(),
+          workSinceLastMs);
+    }
   }
 
   void finished(JobHistory job, Event event) {

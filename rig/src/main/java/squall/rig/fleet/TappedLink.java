@@ -15,6 +15,7 @@ import squall.rig.scenario.Behaviour;
 import squall.rig.scenario.FleetEvent.Impairment;
 import squall.rig.scenario.Slowdown;
 import squall.rig.scenario.Workload;
+import squall.rig.trace.Trace;
 import squall.worker.connection.ServerTransport;
 
 /**
@@ -134,6 +135,9 @@ final class TappedLink implements ServerTransport {
     private @Nullable Stream wire;
     private boolean carriedReports;
     private boolean closed;
+    private String server = "";
+    private int renewEveryMs;
+    private int gatherMs;
 
     Line(Listener worker) {
       this.worker = worker;
@@ -141,8 +145,23 @@ final class TappedLink implements ServerTransport {
 
     void open(String server) {
       if (!closed) {
+        this.server = server;
+        trace("opened", holdsLeases() ? "with leases" : "");
         wire = transport.open(server, this);
         connected.add(this);
+      }
+    }
+
+    private void trace(String what, String detail) {
+      Trace.note(harness.clock().nowMs(), what, harness.machine(), server, detail);
+    }
+
+    private void tracePace(ServerMessage message) {
+      if (message.getRenewEveryMs() > 0
+          && (message.getRenewEveryMs() != renewEveryMs || message.getGatherMs() != gatherMs)) {
+        renewEveryMs = message.getRenewEveryMs();
+        gatherMs = message.getGatherMs();
+        trace("paced", renewEveryMs + " " + gatherMs);
       }
     }
 
@@ -175,6 +194,7 @@ final class TappedLink implements ServerTransport {
     @Override
     public void close() {
       closed = true;
+      trace("closed", "");
       if (carriedReports) {
         tap.streamEnded();
       }
@@ -183,6 +203,7 @@ final class TappedLink implements ServerTransport {
 
     @Override
     public void onMessage(ServerMessage message) {
+      tracePace(message);
       if (!passesIn) {
         var grants = ServerMessage.newBuilder().addAllLeases(message.getLeasesList());
         tap.received(grants.build(), harness.clock().nowMs());
@@ -200,6 +221,7 @@ final class TappedLink implements ServerTransport {
 
     @Override
     public void onBreak(Status status) {
+      trace("broke", status.getCode() + " " + status.getDescription());
       if (passesIn) {
         pass(inbound, () -> worker.onBreak(status));
       }

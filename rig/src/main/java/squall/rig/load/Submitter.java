@@ -21,6 +21,7 @@ import squall.rig.history.Mark;
 import squall.rig.scenario.Seeds;
 import squall.rig.scenario.Source;
 import squall.rig.scenario.Workload;
+import squall.rig.trace.Trace;
 import squall.rig.traffic.KnownJobs;
 
 /**
@@ -167,6 +168,14 @@ final class Submitter {
           case SubmitSweepRequest sweep -> sweep.getKey();
           default -> "";
         };
+    Trace.note(
+        desk.nowMs(),
+        "try-failed",
+        numberInPart,
+        server,
+        key,
+        failure.code(),
+        failure.getMessage());
     if (failure.code() == Status.Code.RESOURCE_EXHAUSTED) {
       desk.execute(() -> refused(key, failure));
     }
@@ -204,6 +213,10 @@ final class Submitter {
     if (ids.size() != submission.count) {
       desk.trouble("A submission of " + submission.count + " got " + ids.size() + " IDs.");
       return;
+    }
+    if (desk.nowMs() - submission.dueMs >= Trace.SLOW_MS) {
+      Trace.note(
+          desk.nowMs(), "submitted", numberInPart, ids.getLast(), submission.key, submission.dueMs);
     }
     known.setLatest(numberInPart, new KnownJobs.Known(ids.getLast(), false));
     for (int from = 0; from < ids.size(); from += JOBS_IN_RECORD) {

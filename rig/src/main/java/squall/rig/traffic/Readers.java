@@ -3,6 +3,7 @@ package squall.rig.traffic;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import squall.rig.trace.Trace;
 
 /**
  * Status reads that go to their leaders, and move on as Squall's clients do: one that fails, or
@@ -157,6 +158,16 @@ final class Readers extends PooledSender {
     if (!read.ended) {
       read.ended = true;
       count(outcome, read.dueMs);
+      if (!outcome.isAnswer() || share.nowMs() - read.dueMs >= Trace.SLOW_MS) {
+        Trace.note(
+            share.nowMs(),
+            "read",
+            read.server + 1,
+            read.job.id(),
+            outcome,
+            read.attempts,
+            read.dueMs);
+      }
     }
   }
 }
