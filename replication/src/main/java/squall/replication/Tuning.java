@@ -11,7 +11,7 @@ import static com.google.common.base.Preconditions.checkArgument;
  * @param logCapBytes the size past which it is trimmed whatever its age; two thirds of the room
  *     that it has on the disk take its place if that is less
  * @param saveBytes the least that a keyspace buffers before it is saved
- * @param snapshotBytesPerSecond what one server sends and receives in snapshots, all together
+ * @param snapshotBytesPerSecond what one server sends in snapshots, and also what it receives
  */
 public record Tuning(
     long replaceMs,

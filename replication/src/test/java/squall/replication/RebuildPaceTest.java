@@ -22,6 +22,17 @@ class RebuildPaceTest {
     assertThat(rebuildMs(box -> box.host.disk().setLatency(40, 40))).isGreaterThan(calmMs * 3 / 2);
   }
 
+  /** A chunk then takes less time at that rate than its way through the sender's loops. */
+  @Test
+  void busyLoopsDoNotSlowItFurther() {
+    int rate = 16 * RATE;
+
+    long tookMs = rebuildMs(filled(rate, COMMAND_BYTES), box -> box.host.setCrowding(_ -> 20));
+
+    long atHalfSpeedMs = 2_000L * COMMANDS * COMMAND_BYTES / rate;
+    assertThat(tookMs).isLessThan(atHalfSpeedMs * 3 / 2);
+  }
+
   @Test
   void theEntriesThatGatheredDuringTheSnapshotFollowAtTheSameRate() {
     SimCluster cluster = filled();
@@ -44,7 +55,10 @@ class RebuildPaceTest {
   }
 
   private static long rebuildMs(Consumer<Box> hindrance) {
-    SimCluster cluster = filled();
+    return rebuildMs(filled(), hindrance);
+  }
+
+  private static long rebuildMs(SimCluster cluster, Consumer<Box> hindrance) {
     Box leader = cluster.leader(0);
     Box spare = loseAFollower(cluster);
     cluster.boxes().forEach(hindrance);
@@ -57,8 +71,12 @@ class RebuildPaceTest {
   }
 
   private static SimCluster filled() {
+    return filled(RATE, 16 << 10);
+  }
+
+  private static SimCluster filled(int rate, int chunkBytes) {
     SimCluster cluster =
-        SimCluster.of(4, 1, 3, new Tuning(3_000, 900_000, 64 << 20, 1 << 30, 16 << 10, RATE));
+        SimCluster.of(4, 1, 3, new Tuning(3_000, 900_000, 64 << 20, 1 << 30, chunkBytes, rate));
     for (int i = 0; i < COMMANDS; i++) {
       Box leader = cluster.leader(0);
       Answer answer = cluster.await(done -> cluster.propose(leader, 0, COMMAND_BYTES, done));

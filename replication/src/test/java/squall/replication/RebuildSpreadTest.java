@@ -24,8 +24,8 @@ class RebuildSpreadTest {
 
     long tookMs = cluster.within(300_000, () -> allVotersAreAmong(cluster, left)) - REPLACE_MS;
 
-    // A copy counts against the rates of both its sender and its receiver.
-    long leastMs = 2_000L * PARTITIONS * COMMANDS * COMMAND_BYTES / RATE / left.size();
+    // Each server sends one copy while it receives another.
+    long leastMs = 1_000L * PARTITIONS * COMMANDS * COMMAND_BYTES / RATE / left.size();
     assertThat(tookMs).isBetween(leastMs * 3 / 4, leastMs * 3 / 2);
   }
 

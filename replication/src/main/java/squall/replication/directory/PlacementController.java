@@ -1,12 +1,12 @@
 package squall.replication.directory;
 
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import squall.platform.Loop;
@@ -25,7 +25,7 @@ import squall.replication.wire.Report;
 public final class PlacementController {
   private static final long PLAN_MS = 500;
 
-  /** Rebuilds go beyond this only between servers that have no part in another. */
+  /** Rebuilds go beyond this only from a server that sends no other to one that gets none. */
   private static final int MOVES_AT_ONCE = 3;
 
   private static final int LEADER_MOVES_IN_A_PLAN = 2;
@@ -106,7 +106,7 @@ public final class PlacementController {
             .toList();
     Layout layout = new Layout(roster);
     repairBetweenIdleServers(layout, staying, steady);
-    long moving = groups().filter(group -> !copiers(layout, group).isEmpty()).count();
+    long moving = groups().filter(group -> !receivers(layout, group).isEmpty()).count();
     for (int group = 0; group <= directory.getPartitions(); group++) {
       List<String> before = layout.servers(group);
       repair(layout, group, staying, moving < MOVES_AT_ONCE ? steady : List.of(), _ -> true);
@@ -132,15 +132,25 @@ public final class PlacementController {
         .build();
   }
 
-  /** Each server has one rate for all its copies, so only these add to the cluster's pace. */
+  /** A server has one rate for sending and one for receiving, so only these add to the pace. */
   private void repairBetweenIdleServers(Layout layout, List<String> staying, List<String> steady) {
-    Set<String> busy = new HashSet<>();
-    groups().forEach(group -> busy.addAll(copiers(layout, group)));
+    Set<String> sending = new HashSet<>();
+    Set<String> receiving = new HashSet<>();
+    IntConsumer noteCopies =
+        group -> {
+          Report leader = roster.leaderReport(group);
+          List<String> receivers = receivers(layout, group);
+          if (leader != null && !receivers.isEmpty()) {
+            sending.add(leader.getLeader());
+            receiving.addAll(receivers);
+          }
+        };
+    groups().forEach(noteCopies);
     for (int group = 0; group <= roster.directory().getPartitions(); group++) {
       Report leader = roster.leaderReport(group);
-      if (leader != null && !busy.contains(leader.getLeader())) {
-        repair(layout, group, staying, steady, server -> !busy.contains(server));
-        busy.addAll(copiers(layout, group));
+      if (leader != null && !sending.contains(leader.getLeader())) {
+        repair(layout, group, staying, steady, server -> !receiving.contains(server));
+        noteCopies.accept(group);
       }
     }
   }
@@ -177,19 +187,16 @@ public final class PlacementController {
     }
   }
 
-  /** The servers that are being sent a replica of the group, and the one that sends it. */
-  private List<String> copiers(Layout layout, int group) {
+  /** The servers that are being sent a replica of the group, by its leader. */
+  private List<String> receivers(Layout layout, int group) {
     Report leader = roster.leaderReport(group);
     if (leader == null) {
       return List.of();
     }
-    List<String> copiers = new ArrayList<>(layout.servers(group));
-    copiers.removeAll(leader.getMembership().getVotersList());
-    copiers.removeIf(server -> !steady(server) || DiskRoom.ranOut(roster, group, server));
-    if (!copiers.isEmpty()) {
-      copiers.add(leader.getLeader());
-    }
-    return copiers;
+    return layout.servers(group).stream()
+        .filter(server -> !leader.getMembership().getVotersList().contains(server))
+        .filter(server -> steady(server) && !DiskRoom.ranOut(roster, group, server))
+        .toList();
   }
 
   private void evenReplicas(Layout layout, List<String> steady) {

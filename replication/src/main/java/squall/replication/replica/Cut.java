@@ -86,7 +86,8 @@ public final class Cut {
           T packed = chunk == null ? null : pack.apply(chunk);
           int size = packed == null ? 0 : packed.getSerializedSize();
           reader.schedule(
-              node.snapshotTraffic.pauseMs(size, reader.nowMs()), () -> done.accept(packed));
+              node.snapshotTraffic.sending.pauseMs(size, reader.nowMs()),
+              () -> done.accept(packed));
         });
   }
 

@@ -79,7 +79,8 @@ final class SnapshotReceiver {
     } else {
       ack.setNext(expected);
       Chunk taken = next ? chunk : Chunk.getDefaultInstance();
-      long pauseMs = context.node.snapshotTraffic.pauseMs(taken, from, context.loop.nowMs());
+      long pauseMs =
+          context.node.snapshotTraffic.receiving.pauseMs(taken, from, context.loop.nowMs());
       context.loop.schedule(pauseMs, () -> context.node.store.then(context.loop, answer));
     }
   }

@@ -3,6 +3,8 @@ package squall.replication.replica;
 import static squall.replication.Tuning.PULSE_MS;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +20,12 @@ import squall.replication.wire.ChunkAck;
  */
 final class SnapshotSender {
   private static final int AT_ONCE = 3;
-  private static final int WINDOW_CHUNKS = 8;
+  private static final int LEAST_WINDOW_CHUNKS = 8;
+  private static final int MOST_WINDOW_CHUNKS = 32;
+
+  /** Each read waits for two busy loops, which would otherwise set the pace. */
+  private static final int MOST_CHUNKS_IN_READ = 8;
+
   private static final int CHUNK_BYTES = 256 << 10;
   private static final long ASK_MS = 1000;
   private static final long GIVE_UP_MS = 60_000;
@@ -45,6 +52,9 @@ final class SnapshotSender {
 
   /** Raised by each repeat, so that the questions which were ahead of it cause no other. */
   private int question = 1;
+
+  /** About how many chunks were acknowledged in the last second. */
+  private double latelyAcknowledged;
 
   private long idleMs;
   private long sentBytes;
@@ -84,7 +94,9 @@ final class SnapshotSender {
     if (ack.getTransfer() != transfer) {
       return false;
     }
+    int before = unacknowledged.size();
     if (unacknowledged.removeIf(chunk -> chunk.getSequence() < ack.getNext())) {
+      latelyAcknowledged += before - unacknowledged.size();
       idleMs = 0;
       readNext();
     }
@@ -98,6 +110,7 @@ final class SnapshotSender {
   /** Says whether to go on. */
   boolean tick(boolean reachable) {
     idleMs += PULSE_MS;
+    latelyAcknowledged *= 1 - PULSE_MS / 1000.0;
     if (idleMs % ASK_MS == 0 && !unacknowledged.isEmpty()) {
       Chunk.Builder ask = Chunk.newBuilder().setTransfer(transfer).setSequence(sequence);
       context.send(to, Traffic.BULK, context.envelope().setChunk(ask.setQuestion(question)));
@@ -129,15 +142,20 @@ final class SnapshotSender {
 
   private void readNext() {
     KeyValueStore.Snapshot from = view;
-    if (from != null && mayRead && !closed && unacknowledged.size() < windowChunks()) {
+    int room = windowChunks() - unacknowledged.size();
+    if (from != null && mayRead && !closed && room > 0) {
       mayRead = false;
-      node.snapshotReader.execute(() -> read(from));
+      node.snapshotReader.execute(() -> read(from, Math.min(room, MOST_CHUNKS_IN_READ)));
     }
   }
 
-  /** The follower's rate holds back only what follows a window, so that is a quarter second's. */
+  /**
+   * The follower's rate holds back only what follows a window, so that is a quarter second's at
+   * most. It stays small on a narrow link, where other groups' chunks wait behind it.
+   */
   private int windowChunks() {
-    return Math.clamp(node.tuning.snapshotBytesPerSecond() / 4 / chunkBytes(), 1, WINDOW_CHUNKS);
+    int most = Math.clamp((long) latelyAcknowledged / 2, LEAST_WINDOW_CHUNKS, MOST_WINDOW_CHUNKS);
+    return Math.clamp(node.tuning.snapshotBytesPerSecond() / 4 / chunkBytes(), 1, most);
   }
 
   private int chunkBytes() {
@@ -145,15 +163,20 @@ final class SnapshotSender {
   }
 
   /** On the reader's loop, where the view is also closed. */
-  private void read(KeyValueStore.Snapshot from) {
-    if (pieces.isEmpty()) {
-      Chunk.Builder whole = snapshot.read(from, chunkBytes());
-      if (whole != null) {
+  private void read(KeyValueStore.Snapshot from, int most) {
+    List<Chunk.Builder> chunks = new ArrayList<>();
+    do {
+      if (pieces.isEmpty()) {
+        Chunk.Builder whole = snapshot.read(from, chunkBytes());
+        if (whole == null) {
+          context.loop.execute(this::giveUp);
+          return;
+        }
         pieces.addAll(Pieces.split(whole));
       }
-    }
-    Chunk.Builder chunk = pieces.poll();
-    context.loop.execute(chunk == null ? this::giveUp : () -> ship(chunk));
+      chunks.add(pieces.remove());
+    } while (chunks.size() < most && !chunks.getLast().hasSaved());
+    context.loop.execute(() -> ship(chunks));
   }
 
   private void giveUp() {
@@ -161,16 +184,19 @@ final class SnapshotSender {
     idleMs = GIVE_UP_MS;
   }
 
-  private void ship(Chunk.Builder read) {
+  private void ship(List<Chunk.Builder> chunks) {
     if (closed) {
       return;
     }
-    read.setUrgent(node.snapshotTraffic.urgent());
-    Chunk chunk = read.setTransfer(transfer).setSequence(sequence++).build();
-    unacknowledged.add(chunk);
-    send(chunk);
-    if (!chunk.hasSaved()) {
-      long pauseMs = node.snapshotTraffic.pauseMs(chunk, to, context.loop.nowMs());
+    long pauseMs = 0;
+    for (Chunk.Builder read : chunks) {
+      read.setUrgent(node.snapshotTraffic.urgent());
+      Chunk chunk = read.setTransfer(transfer).setSequence(sequence++).build();
+      unacknowledged.add(chunk);
+      send(chunk);
+      pauseMs = node.snapshotTraffic.sending.pauseMs(chunk, to, context.loop.nowMs());
+    }
+    if (!chunks.getLast().hasSaved()) {
       context.loop.schedule(pauseMs, this::resume);
     }
   }

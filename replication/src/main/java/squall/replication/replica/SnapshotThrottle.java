@@ -5,8 +5,8 @@ import squall.replication.wire.Chunk;
 import squall.replication.wire.Pulse;
 
 /**
- * Spreads a server's snapshot traffic over time. A rebuild slows down while other work waits at
- * either end of it. Any loop may use it.
+ * Spreads a server's snapshot traffic over time, in each direction by itself. A rebuild slows down
+ * while other work waits at either end of it. Any loop may use it.
  *
  * <p>See journal/paced-rebuilds.md.
  */
@@ -17,9 +17,14 @@ final class SnapshotThrottle {
   /** A partition is a copy short meanwhile, and the wait may have another cause. */
   private static final double MOST_SLOWDOWN = 2;
 
+  /** Time that a stream has lost to a busy loop counts toward its next pause, up to this. */
+  private static final long MADE_UP_MS = 250;
+
+  final Direction sending = new Direction();
+  final Direction receiving = new Direction();
+
   private final Roster roster;
   private final double bytesPerMs;
-  private double freeAtMs;
   private volatile boolean urgent;
 
   SnapshotThrottle(Roster roster, long bytesPerSecond) {
@@ -41,11 +46,6 @@ final class SnapshotThrottle {
     return bytesPerMs / slowdown(peer);
   }
 
-  long pauseMs(Chunk chunk, String peer, long nowMs) {
-    int weight = (int) (chunk.getSerializedSize() * slowdown(peer));
-    return chunk.getUrgent() ? 0 : pauseMs(weight, nowMs);
-  }
-
   private double slowdown(String peer) {
     long micros = Math.max(waitMicros(roster.pulse(roster.self())), waitMicros(roster.pulse(peer)));
     return Math.clamp(micros / HARMLESS_WAIT_MICROS, 1, MOST_SLOWDOWN);
@@ -55,9 +55,19 @@ final class SnapshotThrottle {
     return (long) pulse.getLateMicros() + pulse.getWriteMicros();
   }
 
-  /** Counts bytes that have passed, and says how long their stream must now pause. */
-  synchronized long pauseMs(int bytes, long nowMs) {
-    freeAtMs = Math.max(freeAtMs, (double) nowMs) + bytes / bytesPerMs;
-    return (long) freeAtMs - nowMs;
+  /** The streams that share one rate. */
+  final class Direction {
+    private double freeAtMs = Double.NEGATIVE_INFINITY;
+
+    long pauseMs(Chunk chunk, String peer, long nowMs) {
+      int weight = (int) (chunk.getSerializedSize() * slowdown(peer));
+      return chunk.getUrgent() ? 0 : pauseMs(weight, nowMs);
+    }
+
+    /** Counts bytes that have passed, and says how long their stream must now pause. */
+    synchronized long pauseMs(int bytes, long nowMs) {
+      freeAtMs = Math.max(freeAtMs, (double) (nowMs - MADE_UP_MS)) + bytes / bytesPerMs;
+      return Math.max(0, (long) freeAtMs - nowMs);
+    }
   }
 }
