@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -193,6 +194,28 @@ class FollowTest {
     desk.cluster.advance(500);
 
     assertThat(desk.cluster.partition(1).queries() - before).isBetween(1, 40);
+  }
+
+  /** With so many partitions, few jobs fill one's share of the server's memory for them. */
+  @Test
+  void aFollowerThatWasKeptAwayDoesNotSearchThroughOtherQueuesResults() {
+    Desk wide = new Desk(new TestCluster(1, 1, 256, TestCluster.DEFAULTS));
+    FollowRequest.Builder request = FollowRequest.newBuilder().setSelector(queue("a"));
+    request.setCursor(wide.call(JobsService::follow, request.build()).getCursor());
+    var _ = wide.start(JobsService::follow, request.clone().setWaitMs(60_000).build());
+    wide.submit(jobs(10_000, "b"));
+    for (int round = 0; round < 100; round++) {
+      wide.end(wide.lease(100), _ -> "");
+      wide.cluster.advance(100);
+    }
+    LongSupplier reads =
+        () -> IntStream.range(0, 256).mapToLong(i -> wide.cluster.partition(i).storeReads()).sum();
+    long before = reads.getAsLong();
+
+    FollowReply reply = wide.call(JobsService::follow, request.build());
+
+    assertThat(reply.getBehind()).isFalse();
+    assertThat(reads.getAsLong()).isEqualTo(before);
   }
 
   @Test

@@ -2,6 +2,7 @@ package squall.server.jobs.follow;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.primitives.Ints;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import squall.core.proto.Query;
@@ -20,8 +21,10 @@ final class CompletionLogPoller {
   private static final int SHORTEST_PERIOD_MS = 25;
   private static final int LONGEST_PERIOD_MS = 200;
 
-  /** For the recent runs of all partitions together. */
-  private static final int MEMORY_BYTES = 12 << 20;
+  // For the recent runs of all partitions together. A follower who falls out of them reads every
+  // other's jobs to find its own, so they must outlast a spell of overload.
+  private static final int LEAST_MEMORY_BYTES = 12 << 20;
+  private static final int MEMORY_DIVISOR = 4;
 
   private final FrontParts parts;
   private final Loop loop;
@@ -111,7 +114,8 @@ final class CompletionLogPoller {
     RecentRuns runs = recent;
     if (runs == null || skipped || runs.branchTag() != reply.getBranchTag()) {
       sleepers.wakeAll();
-      int bytes = MEMORY_BYTES / parts.partitions().count();
+      long all = Math.max(LEAST_MEMORY_BYTES, parts.config().bufferBytes() / MEMORY_DIVISOR);
+      int bytes = Ints.saturatedCast(all / parts.partitions().count());
       runs = new RecentRuns(bytes, reply.getBranchTag(), reply.getPosition());
     }
     if (!sleepers.isEmpty()) {
