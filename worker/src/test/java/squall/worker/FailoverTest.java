@@ -336,6 +336,23 @@ class FailoverTest {
     assertThat(jobs).filteredOn(job -> !job.outcomes().isEmpty()).isEmpty();
   }
 
+  /** Those that meet all five in a row have no time for a backoff after each. */
+  @Test
+  void andPastFiveThatAcceptNoConnectionAfterTheirOwnHasHungUp() {
+    cluster.health = new Health[7];
+    Arrays.fill(cluster.health, Health.WELL);
+    cluster.renewalsInLease = 3;
+    start(1_200);
+    List<FakeJob> jobs = cluster.sweep(1_200, HOUR);
+    time.advance(30_000);
+
+    IntStream.rangeClosed(0, 5).forEach(cluster::kill);
+    Arrays.fill(cluster.health, 1, 6, Health.UNREACHABLE);
+    time.advance(60_000);
+
+    assertThat(jobs).filteredOn(job -> !job.outcomes().isEmpty()).isEmpty();
+  }
+
   private List<FakeMachine> start(int count) {
     return IntStream.range(0, count).mapToObj(_ -> new FakeMachine(cluster, 1)).toList();
   }

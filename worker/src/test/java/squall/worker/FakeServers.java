@@ -40,6 +40,8 @@ public final class FakeServers {
     WELL,
     FROZEN,
     DOWN,
+    /** Nothing accepts a connection, so the try ends by its time limit. */
+    UNREACHABLE,
     CUT_FROM_PEERS,
     BUSY,
     REFUSING
@@ -110,6 +112,9 @@ public final class FakeServers {
         onOpen.accept(session);
         if (health[server] == Health.DOWN) {
           session.sever(Status.UNAVAILABLE);
+        } else if (health[server] == Health.UNREACHABLE) {
+          session.open = false;
+          time.after(3_500, () -> scheduler.execute(() -> listener.onBreak(Status.UNAVAILABLE)));
         } else if (health[server] == Health.REFUSING) {
           session.sever(Status.UNAUTHENTICATED.withDescription("bad token"));
         }

@@ -67,7 +67,6 @@ public final class Front {
     SurveyedMachines machines = new SurveyedMachines(parts, sessions);
     new PermitBroker(parts, relay, sessions.dispatcher(), new WideFits(parts, sessions)).start();
     webhooks = new WebhooksService(parts);
-    new WorkerRedirector(parts, sessions).start();
     new Heaps(parts).start();
     new Disks(parts).start();
     new Preemptions(parts, sessions).start();
@@ -78,6 +77,7 @@ public final class Front {
     suites = new SuitesService(parts, relay, machines);
     leases = new LeasesService(parts, sessions);
     fleets = new FleetsService(parts, sessions, machines, new QueueSettings(parts, relay));
+    new WorkerRedirector(parts, sessions, () -> fleets.latestSample().getMachines()).start();
   }
 
   /** Builds a front on its loop, so that none of its tasks runs before it is whole. */

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import squall.replication.Cluster.Member;
 import squall.server.FrontParts;
+import squall.server.config.Thresholds;
 
 /**
  * Points workers from a full server to emptier ones. Workers pick a server at random, but stay
@@ -34,7 +35,9 @@ public final class Balancer {
   public void review(Map<String, Integer> workers) {
     double mean = workers.values().stream().mapToInt(count -> count).average().orElse(0);
     int own = workers.getOrDefault(parts.cluster().self(), 0);
-    if (own <= mean * TOLERATED
+    // A full server turns new machines away, and each then tries one server after another.
+    int places = Thresholds.workersAmong(parts.config().thresholds().connections());
+    if (own <= Math.clamp((mean + places) / 2, mean, mean * TOLERATED)
         || !sessions.areMany()
         || parts.partitions().wasSlowWithin(CALM_MS)) {
       return;

@@ -301,6 +301,7 @@ public final class Connection {
       adopt(scout);
       return;
     }
+    boolean hasWaited = session != null && session.hasCostABackoff();
     scouts.pause();
     hangUp();
     failures++;
@@ -309,7 +310,7 @@ public final class Connection {
     reopening.setIn(
         unhurriedMs > 0
             ? Math.min(unhurriedMs, leaseMs / 6)
-            : scheduler.random().nextLong(backoffMs() + 1));
+            : hasWaited ? 0 : scheduler.random().nextLong(backoffMs() + 1));
     owner.onChange();
   }
 
@@ -430,6 +431,7 @@ public final class Connection {
   /** One stream. Once replaced it ignores what it hears. */
   private final class Session implements FirstContact.Owner {
     private final ServerTransport.Stream stream;
+    private final long openedMs = scheduler.nowMs();
     private boolean heard;
     private boolean silent;
     private boolean servedWell;
@@ -443,6 +445,13 @@ public final class Connection {
           !everHeard && failures < servers.count() - 1
               ? new FirstContact(scheduler, transport, server, this)
               : transport.open(server, this);
+    }
+
+    /**
+     * A lost zone has several servers that never answer, and its leases cannot wait for each twice.
+     */
+    boolean hasCostABackoff() {
+      return !heard && owner.holdsLeases() && scheduler.nowMs() - openedMs >= longestBackoffMs();
     }
 
     @Override

@@ -155,9 +155,10 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
 
   /** Null if there is room for it. */
   private @Nullable Refusal refusalOf(Channel channel, boolean worker) {
-    if (connections.admits(channel, worker)) {
-      return null;
-    }
+    return connections.admits(channel, worker) ? null : full(worker);
+  }
+
+  private Refusal full(boolean worker) {
     return worker
         ? CallGuard.full(connections.workersLimit(), "workers' connections")
         : CallGuard.full(connections.limit(), "connections");
@@ -225,10 +226,12 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
       if (line == null && namesItsProtocol()) {
         boolean worker = speaks(WORKER);
         framed = worker || speaks(CLIENT);
-        noRoom = refusalOf(channel, worker);
         line = !worker ? callers : speaks(NEW_WORKER) ? newWorkers : workers;
         if (line.equals(workers)) {
+          noRoom = connections.admitsLeaseHolder(channel) ? null : full(true);
           connections.joinsLine(channel);
+        } else {
+          noRoom = refusalOf(channel, worker);
         }
         line.handshakes.add(this);
         if (tls == null && !framed && !speaks(HTTP_2)) {

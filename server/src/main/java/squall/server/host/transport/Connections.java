@@ -32,6 +32,9 @@ public final class Connections {
   /** The files that it holds beyond its limit. */
   static final int MOST_UNADMITTED = MAX_OVER_LIMIT + MAX_CLOSING;
 
+  /** One place in so many, beyond the workers' share, may go to a worker that holds leases. */
+  private static final int FOR_LEASE_HOLDERS = 64;
+
   private static final double NEARLY_FULL = 0.85;
 
   private static final long OVER_LIMIT_FOR_S = 3;
@@ -112,7 +115,18 @@ public final class Connections {
   }
 
   /** Whether a connection that has said who it is may stay. */
-  synchronized boolean admits(Channel channel, boolean worker) {
+  boolean admits(Channel channel, boolean worker) {
+    return admits(channel, worker, workersLimit());
+  }
+
+  /**
+   * New machines may have filled the workers' share, and this one must not lose its jobs for it.
+   */
+  boolean admitsLeaseHolder(Channel channel) {
+    return admits(channel, true, workersLimit() + limit / FOR_LEASE_HOLDERS);
+  }
+
+  private synchronized boolean admits(Channel channel, boolean worker, int mostWorkers) {
     if (workers.contains(channel)) {
       return true;
     }
@@ -120,7 +134,7 @@ public final class Connections {
       if (workers.size() >= workersLimit()) {
         evictUnused(workers);
       }
-      if (workers.size() >= workersLimit()) {
+      if (workers.size() >= mostWorkers) {
         turnAway(channel);
         return false;
       }

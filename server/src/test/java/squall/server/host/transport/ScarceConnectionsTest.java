@@ -66,6 +66,17 @@ class ScarceConnectionsTest {
   }
 
   @Test
+  void aFewWorkersThatHoldLeasesGetInThoughNewOnesHaveFilledTheShare() {
+    Connections connections = new Connections(128);
+    var _ = Stream.generate(() -> worker(connections)).limit(112).toList();
+    assertThat(connections.admits(open(connections), true)).isFalse();
+
+    assertThat(Stream.generate(() -> connections.admitsLeaseHolder(open(connections))).limit(3))
+        .containsExactly(true, true, false);
+    assertThat(connections.admits(open(connections), false)).isTrue();
+  }
+
+  @Test
   void aWorkerThatHasGoneLeavesItsPlaceInTheWorkersShareToAnother() {
     Connections connections = new Connections(16);
     List<ClientConnection> workers = Stream.generate(() -> worker(connections)).limit(14).toList();
