@@ -29,7 +29,8 @@ import squall.api.SilentWorkers;
  * starts beside it at the next server, and the first answer wins. Keys make that harmless. No
  * server has two at once, since the second would only wait behind the first. A small call's first
  * copy follows as soon as its server has answered nothing for a moment. Servers fail together, so a
- * second follows if the first copy's server gives no sign of life.
+ * second follows if the first copy's server gives no sign of life. Where connections are scarce,
+ * the first copy waits longer for a server that answers pings.
  *
  * <p>A refusal says "not saved" only of its own attempt. It is the call's answer only if no other
  * attempt can take effect.
@@ -40,6 +41,9 @@ final class Call<Q, R> {
 
   /** How often it looks whether a spare has greeted. */
   private static final Duration SPARE_CHECK = Duration.ofMillis(20);
+
+  /** How long signs of life may put off a first copy. It leaves time for others within 5 s. */
+  private static final Duration LONGEST_SPARING = Duration.ofSeconds(2);
 
   private static final long FIRST_BACKOFF_MS = 50;
   private static final long LAST_BACKOFF_MS = 800;
@@ -122,7 +126,11 @@ final class Call<Q, R> {
   private void checkEarly(Attempt attempt) {
     Duration left = pace.patience().minus(since(attempt.startNanos));
     long silentNanos = System.nanoTime() - attempt.server.answeredNanos();
-    if (left.isNegative()) {
+    if ((left.isNegative() || silentNanos >= attempt.patienceNanos)
+        && attempt.server.isConnected()
+        && caller.servers().router().areConnectionsScarce()) {
+      spareAConnection(attempt);
+    } else if (left.isNegative()) {
       checkOn(attempt);
     } else if (silentNanos < attempt.patienceNanos) {
       long waitNanos = Math.min(left.toNanos() + 1, attempt.patienceNanos - silentNanos);
@@ -138,14 +146,37 @@ final class Call<Q, R> {
     }
   }
 
+  /**
+   * A copy takes a handshake and a place. If every client of a slow cluster sent one, they would
+   * evict each other and slow it more.
+   */
+  private void spareAConnection(Attempt attempt) {
+    long askedNanos = System.nanoTime();
+    after(
+        caller.servers().askForASign(attempt.server),
+        () -> {
+          if (!attempt.server.wasHeardSince(askedNanos)) {
+            passOver(attempt);
+          } else if (since(attempt.startNanos).compareTo(LONGEST_SPARING) < 0) {
+            spareAConnection(attempt);
+          } else {
+            checkOn(attempt);
+          }
+        });
+  }
+
+  private void passOver(Attempt attempt) {
+    noteSilence(attempt);
+    caller.servers().demote(attempt.server);
+    retryAfter(Duration.ZERO);
+  }
+
   /** A server that is there is only waiting for a partition's leader, as any other would. */
   private void checkForASign(Attempt attempt) {
     if (attempt.server.wasHeardSince(attempt.startNanos)) {
       after(Pace.QUICK.patience().minus(since(attempt.startNanos)), () -> checkOn(attempt));
     } else {
-      noteSilence(attempt);
-      caller.servers().demote(attempt.server);
-      retryAfter(Duration.ZERO);
+      passOver(attempt);
     }
   }
 

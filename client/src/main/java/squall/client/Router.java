@@ -64,6 +64,11 @@ final class Router {
     return well.contains(server.url().toString());
   }
 
+  /** A server that is nearly full tells quiet clients only which servers are well. */
+  boolean areConnectionsScarce() {
+    return leaders.urls().isEmpty() && !leaders.servers().isEmpty();
+  }
+
   /** It has let a call down, and gets no more until it has been heard again. */
   void doubt(Server server) {
     well.remove(server.url().toString());

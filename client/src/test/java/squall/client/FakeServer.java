@@ -108,6 +108,11 @@ final class FakeServer implements AutoCloseable {
     server.advertise(new Leaders(Stream.of(byPartition).map(ServerUrl::toString).toList()));
   }
 
+  /** As a server does that is nearly out of connections. */
+  void advertiseOnlyThatItLeads() {
+    server.advertise(new Leaders(List.of(server.url())).withoutPartitions());
+  }
+
   void askToBeAvoided() {
     server.setAvoided(true);
   }

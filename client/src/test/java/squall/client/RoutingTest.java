@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -73,6 +74,41 @@ class RoutingTest {
       assertThat(isReadAt(first, client)).isTrue();
       assertThat(isReadAt(first, client)).isTrue();
       assertThat(leader.received(JobRequest.class)).hasSize(before + 1);
+    }
+  }
+
+  /** On a crowded machine a ping may be late, and the client then rightly sends its copy. */
+  @Test
+  void whereConnectionsAreScarceACopyWaitsForAServerThatAnswersPings() throws IOException {
+    Duration took = Duration.ZERO;
+    while (took.toSeconds() < 2) {
+      try (FakeServer full = new FakeServer();
+          SquallClient client = client(full.url(), leader.url())) {
+        full.on(JobsGrpc.getGetJobMethod(), request -> Job.getDefaultInstance());
+        full.advertiseOnlyThatItLeads();
+        IntStream.range(0, 2 * Router.WORTHWHILE_CALLS).forEach(_ -> client.job(JOB));
+        full.fallSilent();
+        long fromNanos = System.nanoTime();
+
+        assertThat(isReadAt(leader, client)).isTrue();
+        took = Duration.ofNanos(System.nanoTime() - fromNanos);
+      }
+    }
+  }
+
+  @Test
+  void butNotForOneThatHasFrozen() throws Exception {
+    first.advertiseOnlyThatItLeads();
+    try (MovingAddress freezing = new MovingAddress()) {
+      freezing.moveTo(first.url());
+      ServerUrl url = new ServerUrl(false, "127.0.0.1", freezing.url().port());
+      first.advertise(url, leader.url());
+      try (SquallClient client = client(url, leader.url())) {
+        IntStream.range(0, 2 * Router.WORTHWHILE_CALLS).forEach(_ -> client.job(JOB));
+        freezing.freeze();
+
+        assertThat(isReadAt(leader, client)).isTrue();
+      }
     }
   }
 
