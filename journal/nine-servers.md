@@ -317,3 +317,5 @@ Servers no longer [start work again because they are slow](being-slow-cancels-no
 3. After this round's changes, the same again.
 
 Each run has the same 24 machines as before, and they are given back after it.
+
+Run 14 then showed load that fed itself, in three ways. So one more question, written before run 15: with those three mended and faster rebuilds, does the cluster stay out of that state after the loss?
