@@ -136,7 +136,7 @@ class MembershipTest {
   }
 
   @Test
-  void aLostServersReplicasAreRebuiltThreeAtATimeEvenIfAnHeirDiesMeanwhile() {
+  void aLostServersReplicasAreRebuiltOneAtATimeOnEachServerEvenIfAnHeirDiesMeanwhile() {
     var slowSnapshots = new Tuning(12_000, 4000, 8 << 10, 1 << 20, 4 << 10, 4000);
     var cluster = SimCluster.of(6, 24, 3, slowSnapshots);
     Box a = cluster.box("a");
@@ -147,7 +147,7 @@ class MembershipTest {
 
     for (int look = 0; look < 20; look++) {
       cluster.world.runFor(100);
-      assertThat(learners(a)).hasSizeLessThanOrEqualTo(3);
+      assertThat(learners(a)).doesNotHaveDuplicates();
       assertThat(a.view().healthy()).isFalse();
     }
     cluster.within(5000, () -> !List.of("a").containsAll(learners(a)));

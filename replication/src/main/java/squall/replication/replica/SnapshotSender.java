@@ -23,8 +23,8 @@ final class SnapshotSender {
   private static final int LEAST_WINDOW_CHUNKS = 8;
   private static final int MOST_WINDOW_CHUNKS = 32;
 
-  /** Each read waits for two busy loops, which would otherwise set the pace. */
-  private static final int MOST_CHUNKS_IN_READ = 8;
+  /** A read brings several chunks, as it waits for two busy loops that would else set the pace. */
+  private static final int READS_IN_SECOND = 16;
 
   private static final int CHUNK_BYTES = 256 << 10;
   private static final long ASK_MS = 1000;
@@ -145,7 +145,8 @@ final class SnapshotSender {
     int room = windowChunks() - unacknowledged.size();
     if (from != null && mayRead && !closed && room > 0) {
       mayRead = false;
-      node.snapshotReader.execute(() -> read(from, Math.min(room, MOST_CHUNKS_IN_READ)));
+      long due = node.tuning.snapshotBytesPerSecond() / READS_IN_SECOND / chunkBytes();
+      node.snapshotReader.execute(() -> read(from, Math.clamp(due, 1, room)));
     }
   }
 

@@ -17,7 +17,7 @@ final class SnapshotThrottle {
   /** A partition is a copy short meanwhile, and the wait may have another cause. */
   private static final double MOST_SLOWDOWN = 2;
 
-  /** Time that a stream has lost to a busy loop counts toward its next pause, up to this. */
+  /** Time lost to a busy loop counts toward the next pause. After longer, no stream was waiting. */
   private static final long MADE_UP_MS = 250;
 
   final Direction sending = new Direction();
@@ -66,7 +66,7 @@ final class SnapshotThrottle {
 
     /** Counts bytes that have passed, and says how long their stream must now pause. */
     synchronized long pauseMs(int bytes, long nowMs) {
-      freeAtMs = Math.max(freeAtMs, (double) (nowMs - MADE_UP_MS)) + bytes / bytesPerMs;
+      freeAtMs = (nowMs - freeAtMs > MADE_UP_MS ? (double) nowMs : freeAtMs) + bytes / bytesPerMs;
       return Math.max(0, (long) freeAtMs - nowMs);
     }
   }
