@@ -68,6 +68,20 @@ Behind a balancer with no health check, a frozen server cost at most 1.3 s, and 
   and a client with three URLs opens no spare before it has heard a list.
 - **Python took 130 to 190 ms to find out,** not 40 and a call. It had counted its first handshake as usual latency, and made two handshakes with each new server to fetch the same certificate.
 
+## Where connections are scarce
+
+In [run 14](nine-servers.md#the-fourth-round) calls took over half a second for minutes. A client that calls twice a second takes that for a silent server, so nearly every call got a copy, and a copy needs a new connection.
+Each full server then took 400 to 590 connections a second, with a quarter of a core, to refuse most and evict others' for the rest. The longest submission, of 12.9 s, had seven tries fail: five at full servers and two at dead ones.
+
+A server that is nearly full already tells quiet clients only which servers are well. The Java client takes that as the sign. It then pings its server in place of the first copy, and keeps waiting while pings are answered, for up to 2 s.
+
+| Option | Why not |
+|---|---|
+| Ping first on every cluster | A server that is cut off from its peers answers pings. Its callers would leave after 2 s and not 250 ms, even where a connection costs nothing |
+| Refuse before the handshake | The caller could not be told why, or when to try again |
+
+The cost is 250 ms more to leave a frozen server, on such a cluster only. In run 15 no server took over 53 connections a second after the first 40 s of the loss, but that run was never slow, so it does not show this change's gain.
+
 ## After a long outage
 
 An idle worker's patience grows to 32 s, for the sake of handshakes on starved machines. TCP's own backoff then ran within it. A connection that nobody accepts is now given up after 3.5 s.

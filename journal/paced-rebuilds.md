@@ -52,4 +52,25 @@ The receiver must be as good a choice as before by zone and load, or the replica
 | 9 servers, 18 partitions | 59 s | 81 s | 69 s |
 | 15 servers, 30 partitions (`RebuildSpreadTest`) | 59 s | 137 s | 61 s |
 
-At x3.25, [13 of a zone's 18](nine-servers.md#the-spells) were then back after five minutes, on calmer hosts. Still, at nine servers the rate is most of the cause, and `repair_mib_per_s` is the remedy. We did not build a rate for each direction: it would double what a rebuild takes from a disk that calls are waiting for.
+At x3.25, [13 of a zone's 18](nine-servers.md#the-spells) were then back after five minutes, on calmer hosts. Still, at nine servers the rate is most of the cause, and `repair_mib_per_s` is the remedy. We did not build a rate for each direction then: it seemed to double what a rebuild takes from a disk that calls are waiting for.
+
+## The rate was not the limit
+
+We had blamed the rate. [Run 14](nine-servers.md#the-fourth-round) recorded what each server sent, and it was 5 to 14 MB/s of the 16 to 32 MiB/s allowed. Only 7 of 18 replicas were back after five minutes.
+
+A sender read one chunk of 256 KiB on a thread of low priority, passed it to the replica's loop, and then paused for that chunk's whole time at the rate. So each chunk cost its 8 to 16 ms plus three waits for busy threads.
+
+| Change | Why | By itself, on simulated time |
+|---|---|---|
+| A read brings a sixteenth of a second's chunks, and time lost to busy loops counts toward the next pause | The waits no longer add to the pauses | With waits of up to 20 ms, a copy that should take 1.5 s took 2.6. `RebuildPaceTest` now holds it under 2.3 |
+| The window grows from 8 chunks to 32 as acknowledgements come | An acknowledgement waits for the receiver's store | Not timed by itself |
+| A rate for each direction, and the planner pairs a free sender with a free receiver | A sender only reads, and a disk takes no more writes than before | A zone of 15 servers took 61 s, where the rates now allow 29. `RebuildSpreadTest` holds it under 44 |
+
+In run 15, on calmer hosts, six copies ran at once. Each took 15 to 25 s, where they had taken 35 to 160, and **all 18 were back 160 s after the loss.** The first 90 s of that are the wait for a reboot.
+The cost is that survivors do in 70 s what they did in six minutes. A submission's usual p99 was 57 to 73 ms just before, 92 to 136 meanwhile, and 68 to 117 afterwards, with nine replicas on each server and their compactions.
+
+| Tried or weighed | Outcome |
+|---|---|
+| Credit for 250 ms at the start of a copy too | Built, and in run 15. The burst overfilled a short disk (`CatchUpRoomTest`), so only a running copy makes time up |
+| A window of 32 from the start | On a narrow link one group's chunks would wait behind others' until its receiver gave up. From reading |
+| Write sorted files and ingest them | Not built. It would spare the compactions that follow, which rose from 0.13 of a core to 0.30 |
