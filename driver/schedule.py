@@ -10,7 +10,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable, Iterable, Mapping
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import TypeVar
@@ -18,6 +18,7 @@ from typing import TypeVar
 TABLE = Path(__file__).resolve().parents[1] / "tools/schedule.txt"
 
 _SHORT_S = 60
+_ALONE = "!"
 
 Result = TypeVar("Result")
 Pair = tuple[int, ...]
@@ -29,11 +30,15 @@ class Needs:
 
     seconds: int = 60
     cores: int = 4
+    alone: bool = False
 
 
 def read_table(table: Path = TABLE) -> dict[str, Needs]:
     rows = (line.split(maxsplit=2) for line in table.read_text().splitlines() if _is_row(line))
-    return {name: Needs(int(seconds), int(cores)) for seconds, cores, name in rows}
+    return {
+        name: Needs(int(seconds), int(cores.removesuffix(_ALONE)), cores.endswith(_ALONE))
+        for seconds, cores, name in rows
+    }
 
 
 def record_times(seconds: Mapping[str, float], table: Path = TABLE) -> None:
@@ -42,7 +47,8 @@ def record_times(seconds: Mapping[str, float], table: Path = TABLE) -> None:
     for name, taken in seconds.items():
         rows[name] = replace(rows.get(name, Needs()), seconds=round(taken))
     lines = [line for line in table.read_text().splitlines() if not _is_row(line)]
-    lines += [f"{row.seconds:4} {row.cores:2} {name}" for name, row in sorted(rows.items())]
+    for name, row in sorted(rows.items()):
+        lines.append(f"{row.seconds:4} {row.cores:2}{_ALONE if row.alone else ''} {name}")
     table.write_text("\n".join(lines) + "\n")
 
 
@@ -103,17 +109,19 @@ def run_all(
         finally:
             machine.give_back(pairs, cores)
 
-    def rank(name: str) -> tuple[bool, int]:
-        """Short tests that share cores come last, as each would keep a pair from a wider test."""
+    def rank(name: str) -> tuple[bool, bool, int]:
+        """Short tests that share cores come late, as each would keep a pair from a wider test."""
         row = needs.get(name, Needs())
-        return row.cores == 1 and row.seconds < _SHORT_S, -row.seconds
+        return row.alone, row.cores == 1 and row.seconds < _SHORT_S, -row.seconds
 
     results: list[Future[Result]] = []
     with ThreadPoolExecutor(machine.most_tests) as pool:
         # Strictly in order, or narrow tests would keep a wide one waiting until the end.
         for name in sorted(names, key=rank):
-            cores = needs.get(name, Needs()).cores
-            results.append(pool.submit(run_on, machine.take(cores), cores, name))
+            row = needs.get(name, Needs())
+            if row.alone:
+                wait(results)
+            results.append(pool.submit(run_on, machine.take(row.cores), row.cores, name))
     return [result.result() for result in results]
 
 

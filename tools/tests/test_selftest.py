@@ -178,6 +178,18 @@ class ScheduleTest(unittest.TestCase):
         run_all(needs, started.append, needs)
         self.assertEqual(started, ["aaa", "aa", "a"])
 
+    def test_those_that_run_alone_come_last_and_have_none_beside_them(self) -> None:
+        needs = {name: Needs(len(name), 1, alone="!" in name) for name in ("a", "b", "c!!", "d!")}
+        events: list[str] = []
+
+        def run(name: str) -> None:
+            events.append(name)
+            time.sleep(0.05)
+            events.append(name)
+
+        run_all(needs, run, needs)
+        self.assertEqual(events[4:], ["c!!", "c!!", "d!", "d!"])
+
     def test_a_test_gets_sigint_though_the_selftest_was_started_with_it_ignored(self) -> None:
         interrupted = "sh -c 'kill -INT $$; exit 0'; echo $?"
         script = 'trap "" INT; echo piece | "$0" -m driver.schedule sh -c "$1"'
@@ -188,9 +200,13 @@ class ScheduleTest(unittest.TestCase):
 
     def test_recording_times_takes_no_cores_from_any_test(self) -> None:
         with tempfile.NamedTemporaryFile("w") as file:
-            (table := Path(file.name)).write_text("# Heading\n10 2 faults old\n20 8 java cli\n")
+            (table := Path(file.name)).write_text("# Heading\n10 2 faults old\n20 8! smoke\n")
             record_times({"faults old": 11.2, "faults new": 3}, table)
             self.assertEqual(
                 read_table(table),
-                {"faults old": Needs(11, 2), "faults new": Needs(3, 4), "java cli": Needs(20, 8)},
+                {
+                    "faults old": Needs(11, 2),
+                    "faults new": Needs(3, 4),
+                    "smoke": Needs(20, 8, True),
+                },
             )

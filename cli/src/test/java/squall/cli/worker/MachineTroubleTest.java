@@ -12,6 +12,7 @@ import static squall.cli.worker.Yard.outcomes;
 
 import java.nio.file.Files;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -53,7 +54,9 @@ class MachineTroubleTest extends OnACluster {
     assertThat(job.getResult().getData().getFieldsMap()).containsKey("n");
   }
 
+  /** All must save within the usual save time. */
   @Test
+  @Tag("alone")
   void aWorkerWithThousandsOfDaemonsSavesEveryJobWhenItLeaves() throws Exception {
     Process worker = yard.worker("w", "--slots", "200", "--memory", "200G");
     String script =
