@@ -20,6 +20,8 @@ A server counts as large from 100,000 busy slots, while its jobs last 20 s or mo
 | Each workers' loop reads and answers in every third beat, so that one of the three works at a time | 49870ca3, f0814777 |
 | A new machine's first grant, and an idle machine's leases, wait for no turn | b1b10d13 |
 | Entries count as half as slow again when the callers' beat is chosen. It goes to 20 ms once they take 13 ms, and not 20 | 67b456fd |
+| That beat is never under 10 ms, and from 450,000 busy slots it stays at 20 | [Later](#what-the-first-whole-trial-showed) |
+| A worker that arrives with saves waiting gets its credit at once, and not with its renewal's answer | The same |
 
 [An earlier trial](fewer-exchanges.md#spreading-the-checkpoints-over-the-beats) spread the saves by shipping five times as often, for 14% more CPU. Turns ship half as often.
 
@@ -47,6 +49,15 @@ We had hoped that the saving would grow with the load. It vanished: at x2 the co
 
 Rounds of 200 ms had the best tail of those with the quick beat. We did not take them. They cost 3% more CPU at x2, and an urgent job would wait twice as long again.
 
+## What the first whole trial showed
+
+The first three changes then ran with others of that time, against 8876b719, in one run each of `release-day-short.toml` at x2.
+
+- **Two survivors took 3.1 cores, against 2.85,** and their threads took a sixth more turns on a core. We infer that the callers' beat, which follows the time of an entry, had shortened as entries got quicker.
+  So whatever is saved gets spent again, until the server is as short of room as before. That may also be why the earlier trial cost 14%. The size of the fleet now sets a floor under the beat.
+- **The checkpoints' p99 rose from 5,975 to 6,483 ms.** In so short a run that is the wait of a dead server's workers, though this one had a slow disk too. Such a worker waited for three commits in a row: its scout's renewal,
+  its own on which the credit rode, and its saves. Each had become longer. The second is gone, and so is [a needless scout](bugs/first-scout-goes-to-the-silent-server.md).
+
 ## What it costs
 
 These follow from the beats, on a large server only, and were not measured apart.
@@ -54,7 +65,7 @@ These follow from the beats, on a large server only, and were not measured apart
 - A freed slot waits about 50 ms longer for its next job. With jobs of ten minutes that is 0.01% of goodput.
 - A save or a renewal is answered about 70 ms later.
 - Followers are told of results every 200 ms, and not every 100.
-- Where entries take 13 to 20 ms, a call's median is about 5 ms longer.
+- **A call's median is longer wherever the beat is:** by about 3 ms from 100,000 busy slots, and by 5 to 8 from 450,000, unless slow entries had lengthened it anyway. A caller that waits for each answer then makes 50 calls a second.
 
 ## Workers' commands stay on the front's loop
 

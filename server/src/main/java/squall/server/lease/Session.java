@@ -76,6 +76,7 @@ public final class Session implements Pull.Taker, Credits.Asker {
 
   private boolean offering;
   private boolean owesQuiet;
+  private boolean askedForCredit;
   private Order standingOrder = Order.ORDER_RESUME;
   private @Nullable Consumer<FlatLeases> onRenewal;
   private @Nullable Tails tails;
@@ -210,6 +211,9 @@ public final class Session implements Pull.Taker, Credits.Asker {
   }
 
   private void ask(Credit wanted) {
+    // Its first request names bytes only if saves wait, as when its last server has died.
+    boolean savesWait = !askedForCredit && wanted.getBytes() > 0;
+    askedForCredit = true;
     Credit credit = sessions.credits.ask(this, wanted);
     if (credit == null) {
       return;
@@ -217,6 +221,7 @@ public final class Session implements Pull.Taker, Credits.Asker {
     // It asks one message ahead, so credit for light saves can ride on the next answer.
     boolean rides =
         credit.getQueue().isEmpty() && (answers.isAwaited() || gatherMs == renewEveryMs);
+    rides &= !(savesWait && sessions.partitions.beat().isLarge());
     (rides ? answers.next() : answers.soon()).addCredits(credit);
   }
 

@@ -57,8 +57,11 @@ public final class Linger {
   /** A slower beat makes longer entries, so it lasts until they take this part of it. */
   private static final double QUICK_ENTRY_PART = 0.7;
 
-  /** A large fleet's server needs room for its storms, so its entries count as this much slower. */
+  // A large fleet's server needs room for its storms, and would spend what it has on a quick beat.
+  // So its entries count as this much slower, and it never takes the calm beat. From so many busy
+  // slots it keeps the longest.
   private static final double CAUTION_WHEN_LARGE = 1.5;
+  private static final int BUSY_SLOTS_FOR_THE_LONGEST = 450_000;
 
   // One pause of the collector must not change the beat.
   private static final int ENTRY_TIMES_AVERAGED = 8;
@@ -97,6 +100,9 @@ public final class Linger {
   /** The least time between one partition's hints. It is 0 while there are few enough. */
   private volatile int hintsApartMs;
 
+  /** The callers' shortest period that the size of the fleet allows. */
+  private int leastMs = CALM_CALLS_MS;
+
   private double usualEntryMs;
   private long reviewedMs;
   private long jobsGranted;
@@ -126,9 +132,9 @@ public final class Linger {
   void noteEntryMs(long entryMs) {
     usualEntryMs += (Math.min(entryMs, LONGEST_COUNTED_MS) - usualEntryMs) / ENTRY_TIMES_AVERAGED;
     double countedMs = isLarge ? CAUTION_WHEN_LARGE * usualEntryMs : usualEntryMs;
-    if (loadMs < STRAINED_CALLS_MS && countedMs >= 2 * loadMs) {
+    if (loadMs < leastMs || (loadMs < STRAINED_CALLS_MS && countedMs >= 2 * loadMs)) {
       loadMs *= 2;
-    } else if (loadMs > CALM_CALLS_MS && countedMs < QUICK_ENTRY_PART * loadMs) {
+    } else if (loadMs > leastMs && countedMs < QUICK_ENTRY_PART * loadMs) {
       loadMs /= 2;
     }
   }
@@ -167,6 +173,8 @@ public final class Linger {
         crowdMs == SLOWEST_MS
             && busySlots >= BUSY_SLOTS_OF_A_LARGE_FLEET
             && harmlessMs >= SLOWEST_MS * BEATS_IN_ROUND / BEATS_FOR_GRANTS;
+    int largeMs = busySlots >= BUSY_SLOTS_FOR_THE_LONGEST ? STRAINED_CALLS_MS : SLOWEST_MS;
+    leastMs = isLarge ? largeMs : CALM_CALLS_MS;
   }
 
   private static int periodUpTo(long ms) {
@@ -179,7 +187,7 @@ public final class Linger {
   }
 
   /** Whether the partitions take turns. */
-  boolean isLarge() {
+  public boolean isLarge() {
     return isLarge;
   }
 

@@ -82,6 +82,24 @@ class TakingTurnsTest {
     }
   }
 
+  @Test
+  void savesThatComeFromAnotherServerGetCreditBeforeAnyTurn() {
+    fillTheFleet();
+    Machine moved = withJobs(0);
+    WorkerMessage.Builder asking = WorkerMessage.newBuilder();
+    asking.addWantedBuilder().setBytes(4_000);
+
+    moved.renew();
+    moved.stream.onNext(asking.build());
+    cluster.advance(12);
+    assertThat(moved.credits).isOne();
+    assertThat(moved.confirmations).isZero();
+
+    moved.stream.onNext(asking.build());
+    cluster.advance(12);
+    assertThat(moved.credits).as("later ones ride on other answers").isOne();
+  }
+
   private void fillTheFleet() {
     for (int number = 0; number < 500; number++) {
       var _ = new Machine(SocketLoop.OF_CALLERS, "full" + number, SLOTS);
@@ -121,6 +139,7 @@ class TakingTurnsTest {
     final StreamObserver<WorkerMessage> stream;
     long longestRestMs;
     long confirmations;
+    int credits;
 
     Machine(int loopNumber, String name, int busySlots) {
       Context withLoop =
@@ -162,6 +181,7 @@ class TakingTurnsTest {
     @Override
     public void onNext(ServerMessage message) {
       answeredMs.add(clock.nowMs());
+      credits += message.getCreditsCount();
       leases.addAll(EncodedLeases.asReceived(message).getLeasesList());
       confirmations +=
           message.getRenewalsList().stream().filter(it -> !it.getUnconfirmed()).count();

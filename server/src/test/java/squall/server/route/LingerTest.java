@@ -104,6 +104,7 @@ class LingerTest {
     beat.review(5_000, 125_000, 125_000);
     noteEntries(entryMs, 50);
 
+    assertThat(callersBeatMs()).isEqualTo(100 / turns);
     Multiset<Long> departures = HashMultiset.create();
     for (int partition = 0; partition < 12; partition++) {
       long atMs = beat.nextFor(Traffic.RENEWALS, partition, 0, 1_000);
@@ -129,6 +130,18 @@ class LingerTest {
     assertThat(beat.reportsMs()).isEqualTo(50);
     assertThat(beat.nextFor(Traffic.RENEWALS, 3, 0, 1_000))
         .isEqualTo(beat.nextFor(Traffic.RENEWALS, 0, 0, 1_000));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"90000, 5", "125000, 10", "500000, 20"})
+  void theLargerAFleetTheLongerItsCallersBeatStaysThoughEntriesAreQuick(int busySlots, int ms) {
+    world.runFor(1_000);
+    beat.review(20_000, 500_000, busySlots);
+
+    noteEntries(30, 20);
+    noteEntries(1, 50);
+
+    assertThat(callersBeatMs()).isEqualTo(ms);
   }
 
   private void noteEntries(int tookMs, int times) {
