@@ -26,8 +26,15 @@ Checkpoints are the other reason to keep entries. If a round had to copy over a 
 
 A first form took each server's place from its last pulse. One that starts says nothing of its replicas for a moment, which would have dropped its entries just as it came for them. The last place that it told of is now kept.
 
+## What it gained
+
+On real servers at x0.25 the log and its spare files levelled off at 21 segments, which is 65 s of entries, a minute after the fleet was full. Before, the rule gave 135 s.
+
+So new files are still written in the first minute of full load, and that is when the short scenario has its gates. One run of it at x2, with this and other changes, had syncs of 111 and 129 ms from 60 to 100 s, against 76 and 37 for the old code.
+One at x2.5 had 49 and 5. Those runs show no gain, and differ by more than any change could explain. The gain that we expect is from 90 to 140 s of a whole run.
+
 ## The cost
 
 - The log grows again once a server has been away for about 45 s, until 90. Those are new files, but from two servers.
-- Rounds come every 16 s and not every 54. Each reads the table of leases once.
+- Rounds come every 16 s and not every 54. Each reads the table of leases once, and makes every replica save. By the periods, a busy server saves about a fifth more often.
 - The checkpoints of a lost zone's jobs are copied to the store some 25 s sooner, and a few more of them.

@@ -59,7 +59,7 @@ took 807 to 876 ms, and now 234 to 286, with the describing of their 8,955 jobs.
 
 - Applying is still flat: renewals 26%, submissions 24, results 17, grants 15, checkpoints 6, parsing 5 and the replicas' checks 4.
 - The last step of a save takes 6 to 10 ms on crowded cores. We logged every task over 6 ms through a zone's loss and a server's death, with partitions as large as at x1.4.
-  Most were saves, and none took over 20 ms. So no single task explains the p99 of 400 ms that x2 had as the first leases ran out.
+  Most were saves, and none took over 15 ms. So no single task explains the p99 of 400 ms that x2 had as the first leases ran out.
 - Late in a whole run RocksDB takes 14% of a server: compactions 7, look-ups 4, and writes and flushes 3. A look-up takes about 25 µs there, of which a third is the filters of the newest files.
 - `rig bench` is bound by its servers' warm-up. With three servers on four cores, compiling took 36% of their CPU from 15 to 30 s after their start, and still 14% after 45 s, as the rate rose to 90,000 a second from a mean of 62,000.
   Of a warm server, applying takes 27% and RocksDB's writes 8%. Played from a record, a lifecycle costs each replica 3 µs, and we found no piece over 2% of that which could go.
