@@ -94,9 +94,9 @@ choose_flags() {
       # One quick compiler is starved on a busy core, and its queue then takes most of its time. This
       # makes four, and CompilerThreads lowers the rest. See journal/restart-on-crowded-cores.md.
       flags+=(-XX:CICompilerCount=12 -XX:-UseDynamicNumberOfCompilerThreads)
-      # Compiling a method repays its cost only after hundreds of calls, and optimising it after
+      # Compiling a method repays its cost only after a thousand calls, and optimising it after
       # tens of thousands. The JVM would begin at 128 and 2,048.
-      flags+=(-XX:Tier0InvokeNotifyFreqLog=9 -XX:Tier2InvokeNotifyFreqLog=15 -XX:Tier2BackedgeNotifyFreqLog=18)
+      flags+=(-XX:Tier0InvokeNotifyFreqLog=10 -XX:Tier2InvokeNotifyFreqLog=15 -XX:Tier2BackedgeNotifyFreqLog=18)
       # AOTCompileEagerly spares a cold start most of its refusals, but stalls a starved server and
       # slows a restart. Turn it on only for new servers that idle for 10 s first. See the same entry.
       return
