@@ -228,3 +228,33 @@ Timing the large calls inside a server showed one more wait. Only eight of a loo
 Up to 24 now wait for one of the eight places instead. That is not in the table.
 
 Later runs on idle machines are in [past runs](past-runs/capacity-before-0.6.0.md#against-050), for x1, and in [where the time goes](past-runs/where-the-time-went.md#each-change-by-itself), for x1.5.
+
+## Later optimising, and more quick compilers
+
+[A trace of restarts](restart-on-crowded-cores.md) changed the compilers' flags and the training. These are cold starts of `release-day.toml` at x1.5, on three servers of 4 cores. Each group had an idle VM of its own, and each row is one run.
+The bulk is the release's 1.8 million jobs, and the time until all are accepted is the rig's longest submission.
+
+| Group | | Slots full, s | Bulk accepted, s | Jobs refused |
+|---|---|---|---|---|
+| 1 | beb0b5d5, the VM's first run | 26 | 20.6 | 16,260 |
+| 1 | Optimising after 32,768 calls | 20 | 16.3 | 1,650 |
+| 1 | That, with the optimising compiler at nice 10 | 22 | 16.2 | 177 |
+| 1 | That, with compiling ahead in place of the niceness | 22 | 17.9 | 1,649 |
+| 1 | No optimising compiler | Never | Over 32 | 62,471 |
+| 2 | 8876b719 | 20 | 16.7 | 3,381 |
+| 2 | **The flags and training that were kept,** beside other changes to the steady paths | 20 | 15.7 | 332 |
+| 2 | That, optimising after 131,072 calls | 20 | 16.0 | 722 |
+| 2 | That, with the optimising compiler at nice 15 and not 6 | 18 | 15.1 | 134 |
+
+So **refusals fell tenfold, but the times hardly moved,** and miss their 15 and 10 s. Group 1's larger gain is probably the handicap of a VM's first run. Nice 15 is within the noise, and was not taken:
+a server that is saturated for want of optimised code would then be slow to get it.
+
+What stands in the way:
+
+- **Servers use 3.8 of their 4 cores from the second 2 until the slots are full.** At x2, a server's first 22 s of load took 85 s of CPU: 24 to compile, about 7 for 27,000 handshakes, and only about 1 to read and check the bulk.
+  The rest is the day's usual calls and two million grants, in code that is not yet optimised. Without the optimising compiler the load cannot be carried, so its work can only be put in order.
+- **The bulk is bound by round trips.** Its senders keep 48 calls of 1,000 jobs in flight. For the first 10 s they get 55,000 jobs a second in, whatever the servers' flags, so a call takes nearly a second. Then they get 200,000.
+- **We timed those calls' stages only in a small copy:** one server of 2 cores at x0.3, with the rig on three. In the first 4 s the rig saw 1,130 ms for a call, of which the server had it for 120. The rig's network threads also make its callers' handshakes, and we infer that calls waited there.
+  From 8 s on, a call took 340 to 430 ms, and spent most of that between the front and its partition's answer, while the slots were being filled.
+
+Letting grants yield to the bulk might shorten the longest submission, but fills no slot sooner. It was not built.
