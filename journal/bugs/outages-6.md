@@ -33,4 +33,4 @@ Putting the optimising compiler in the idle class until the server has caught up
 Cost: more saves and small flushes under load. Capacity was not measured again.
 
 The cause on crowded cores was that [the JVM's quick compiler starved](../restart-on-crowded-cores.md), so that the server stayed in the interpreter. That is mended, and a restart takes half the CPU.
-Test: `test_a_restart_beside_a_dead_server_serves_in_time_under_the_audits_load`, whose steps took 12 s without the fix. A server still needs about two thirds of a core to serve within 10 s.
+Test: `test_a_restart_beside_a_dead_server_serves_in_time_under_the_audits_load`, whose slowest restart took 12 s without the fix. With it, ten runs beside a busy loop passed, and their slowest took 5.5 to 8.5 s. A server still needs about two thirds of a core to serve within 10 s.
