@@ -2,6 +2,8 @@ package squall.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.grpc.Status;
+import io.netty.channel.SingleThreadEventLoop;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -10,6 +12,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import squall.api.AdminGrpc;
+import squall.api.ClusterStatus;
+import squall.api.ClusterStatusRequest;
 import squall.api.Job;
 import squall.api.JobRequest;
 import squall.api.JobSpec;
@@ -20,6 +25,7 @@ import squall.api.SubmitRequest;
 @Timeout(120)
 class RoutingTest {
   private static final String JOB = "j35s-0";
+  private static final ClientOptions IN_ORDER = ClientOptions.defaults().withFirstServer(0);
 
   /** Less than a client waits for a new connection, or for one in use. */
   private static final Duration SLOW = Duration.ofMillis(200);
@@ -39,8 +45,11 @@ class RoutingTest {
   }
 
   private static SquallClient client(ServerUrl... servers) {
-    var settings = new ConnectionSettings(List.of(servers), AccessToken.parse("secret"), null);
-    return SquallClient.connect(settings, ClientOptions.defaults().withFirstServer(0));
+    return SquallClient.connect(settings(servers), IN_ORDER);
+  }
+
+  private static ConnectionSettings settings(ServerUrl... servers) {
+    return new ConnectionSettings(List.of(servers), AccessToken.parse("secret"), null);
   }
 
   private static boolean isReadAt(FakeServer server, SquallClient client) {
@@ -77,23 +86,52 @@ class RoutingTest {
     }
   }
 
-  /** On a crowded machine a ping may be late, and the client then rightly sends its copy. */
   @Test
-  void whereConnectionsAreScarceACopyWaitsForAServerThatAnswersPings() throws IOException {
-    Duration took = Duration.ZERO;
-    while (took.toSeconds() < 2) {
-      try (FakeServer full = new FakeServer();
-          SquallClient client = client(full.url(), leader.url())) {
-        full.on(JobsGrpc.getGetJobMethod(), request -> Job.getDefaultInstance());
-        full.advertiseOnlyThatItLeads();
-        IntStream.range(0, 2 * Router.WORTHWHILE_CALLS).forEach(_ -> client.job(JOB));
-        full.fallSilent();
-        long fromNanos = System.nanoTime();
+  void whereConnectionsAreScarceACopyWaitsForAServerThatAnswersPings() {
+    first.advertiseOnlyThatItLeads();
+    leader.advertiseOnlyThatItLeads();
+    // So no early copy can win, and take the client away from its first server.
+    leader.on(
+        JobsGrpc.getGetJobMethod(),
+        request -> {
+          throw Status.UNAVAILABLE.asRuntimeException();
+        });
+    try (SquallClient bystander = client(first.url());
+        Channels channels = new Channels(settings(first.url(), leader.url()), 1);
+        SquallClient client = SquallClient.connect(channels, IN_ORDER)) {
+      IntStream.range(0, 2 * Router.WORTHWHILE_CALLS).forEach(_ -> client.job(JOB));
+      leader.on(JobsGrpc.getGetJobMethod(), request -> Job.newBuilder().setId("copy").build());
+      first.fallSilent();
+      letNoPingBeLate((SingleThreadEventLoop) channels.nextThread(), bystander);
+      long fromNanos = System.nanoTime();
 
-        assertThat(isReadAt(leader, client)).isTrue();
-        took = Duration.ofNanos(System.nanoTime() - fromNanos);
-      }
+      assertThat(client.job(JOB).getId()).isEqualTo("copy");
+
+      assertThat(Duration.ofNanos(System.nanoTime() - fromNanos))
+          .isGreaterThanOrEqualTo(Duration.ofSeconds(2));
     }
+  }
+
+  /**
+   * After each turn, the loop waits until the server has dealt with what it was sent. Its next turn
+   * reads those answers before it runs any timer. The server has one thread, so the second of two
+   * calls by another client comes after them.
+   */
+  private static void letNoPingBeLate(SingleThreadEventLoop loop, SquallClient bystander) {
+    loop.executeAfterEventLoopIteration(
+        () -> {
+          for (int i = 0; i < 2; i++) {
+            var _ =
+                bystander
+                    .callAsync(
+                        AdminGrpc.getGetClusterMethod(), ClusterStatusRequest.getDefaultInstance())
+                    .exceptionally(_ -> ClusterStatus.getDefaultInstance())
+                    .join();
+          }
+          if (!loop.isShuttingDown()) {
+            loop.execute(() -> letNoPingBeLate(loop, bystander));
+          }
+        });
   }
 
   @Test
