@@ -1,12 +1,14 @@
 package squall.server.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.server.jobs.Desk.array;
 import static squall.server.jobs.Desk.assertRefused;
 import static squall.server.jobs.Desk.id;
 import static squall.server.jobs.Desk.job;
 
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -110,12 +112,38 @@ class OutdatedExportsTest {
     depot.cluster.advance(60_000);
     depot.complete(depot.lease(), 0, Stored.newBuilder());
 
-    var word = ReleaseRequest.newBuilder().setId(id).setEpoch(lost.getEpoch());
-    word.setFailedUnheard(true).setExitCode(1);
-    var _ = depot.cluster.refusal(depot.cluster.front(0).leases()::release, word.build());
+    tellOfFailure(lost);
 
     assertThat(desk.get(id).getInDoubt()).isFalse();
     assertThatOnlyANewExportDeletes(id);
+  }
+
+  /** See journal/bugs/delete-from-takes-word-of-a-second-failure.md. */
+  @Test
+  @Tag("known-issue")
+  void norWordOfASecondSuchFailure() {
+    String id = desk.submit(job("test"));
+    Lease first = depot.lease();
+    depot.cluster.advance(60_000);
+    Lease second = depot.lease();
+    depot.cluster.advance(60_000);
+    depot.complete(depot.lease(), 0, Stored.newBuilder());
+    tellOfFailure(first);
+    String exported = desk.get(id).getLateFailure();
+    delete.setSelector(id(id));
+    delete.getExportedBuilder().setApiLevel(Release.API_LEVEL).setWithLateWords(1);
+
+    tellOfFailure(second);
+
+    assertThat(desk.get(id).getLateFailure()).isNotEqualTo(exported);
+    assertThatThrownBy(() -> assertRefused(409, () -> desk.act(delete)))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  private void tellOfFailure(Lease lost) {
+    var word = ReleaseRequest.newBuilder().setId(lost.getJobId()).setEpoch(lost.getEpoch());
+    word.setFailedUnheard(true).setExitCode(1);
+    var _ = depot.cluster.refusal(depot.cluster.front(0).leases()::release, word.build());
   }
 
   private void assertThatOnlyANewExportDeletes(String id) {
