@@ -38,3 +38,5 @@ One at x2.5 had 49 and 5. Those runs show no gain, and differ by more than any c
 - The log grows again once a server has been away for about 45 s, until 90. Those are new files, but from two servers.
 - Rounds come every 16 s and not every 54. Each reads the table of leases once, and makes every replica save. By the periods, a busy server saves about a fifth more often.
 - The checkpoints of a lost zone's jobs are copied to the store some 25 s sooner, and a few more of them.
+- **An overload that delays checkpoints by over 8 s makes one round copy them,** which is up to a gigabyte at x2, before rounds go back to the longer age. It took a delay of 33 s before. We reasoned that, and have not seen it.
+  Judging a round after each replica, and giving it up, would cut that to a sixth. That was written too late to be tested, and is not in the code.
