@@ -246,7 +246,7 @@ The bulk is the release's 1.8 million jobs, and the time until all are accepted 
 | 2 | That, optimising after 131,072 calls | 20 | 16.0 | 722 |
 | 2 | That, with the optimising compiler at nice 15 and not 6 | 18 | 15.1 | 134 |
 
-So **refusals fell tenfold, but the times hardly moved,** and miss their 15 and 10 s. Group 1's larger gain is probably the handicap of a VM's first run. Nice 15 is within the noise, and was not taken:
+So **fewer jobs may be refused, but the times hardly moved,** and miss their 15 and 10 s. Group 1's larger gain is probably the handicap of a VM's first run. Nice 15 is within the noise, and was not taken:
 a server that is saturated for want of optimised code would then be slow to get it.
 
 What stands in the way:
@@ -254,7 +254,15 @@ What stands in the way:
 - **Servers use 3.8 of their 4 cores from the second 2 until the slots are full.** At x2, a server's first 22 s of load took 85 s of CPU: 24 to compile, about 7 for 27,000 handshakes, and only about 1 to read and check the bulk.
   The rest is the day's usual calls and two million grants, in code that is not yet optimised. Without the optimising compiler the load cannot be carried, so its work can only be put in order.
 - **The bulk is bound by round trips.** Its senders keep 48 calls of 1,000 jobs in flight. For the first 10 s they get 55,000 jobs a second in, whatever the servers' flags, so a call takes nearly a second. Then they get 200,000.
-- **We timed those calls' stages only in a small copy:** one server of 2 cores at x0.3, with the rig on three. In the first 4 s the rig saw 1,130 ms for a call, of which the server had it for 120. The rig's network threads also make its callers' handshakes, and we infer that calls waited there.
-  From 8 s on, a call took 340 to 430 ms, and spent most of that between the front and its partition's answer, while the slots were being filled.
+- **Until the second 12, over half of such a call passes outside the server's handling of it.** We timed its stages in one more run, which was full after 18 s, had the bulk in after 16, and refused 2,605 jobs.
+
+| A call of 1,000 jobs, mean ms | 0 to 4 s | 4 to 8 | 8 to 12 | 12 to 16 |
+|---|---|---|---|---|
+| As the rig saw it | 758 | 1,101 | 536 | 198 |
+| In the server, from its first bytes to its answer | 142 | 475 | 263 | 174 |
+| Of that, being read; waiting to begin | 34; 8 | 137; 73 | 60; 23 | 3; 1 |
+| Of that, from the front to its partition and back | 71 | 214 | 157 | 161 |
+
+The rest was in the rig's network threads, which also make its callers' handshakes, or in sockets and the line for handshakes. We did not tell those apart. From 4 to 12 s servers also answered a quarter more such calls than the rig saw end, which we take for copies of slow ones.
 
 Letting grants yield to the bulk might shorten the longest submission, but fills no slot sooner. It was not built.
