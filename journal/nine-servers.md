@@ -319,3 +319,121 @@ Servers no longer [start work again because they are slow](being-slow-cancels-no
 Each run has the same 24 machines as before, and they are given back after it.
 
 Run 14 then showed load that fed itself, in three ways. So one more question, written before run 15: with those three mended and faster rebuilds, does the cluster stay out of that state after the loss?
+
+### The answer
+
+**On calm hosts nearly, and on starved ones no.** Every run is here. Together they took 105 core-hours. We did not pick quiet VMs, and no old build ran beside a new one.
+
+| `release-day-zone.toml` at x3.25 | 14. At 8876b719 | 15. At 810d5d4f, with the changes below | 16. At b44e6f7c |
+|---|---|---|---|
+| Cores taken from a server of 8 before the loss: mean; worst server | 0.7; 1.9 | 0.3; 0.7 | 1.6; 4.4 |
+| The same after it | 0.7; 1.9 | 0.2; 0.5 | 1.0; 2.6 |
+| From the worst callers' host, of 4; the fleet's, of 6, before the loss | 1.1; 0.6 | 0.5; 0.6 | 0.5; 1.8 |
+| Goodput | **98.38%** | 98.54% | **97.29%** |
+| Healthy leases lost | **46** | 0 | **23,573** |
+| Longest requeue | 40.6 s | 39.3 s | 45.0 s |
+| The longest submission; in the warm-up | **12.9**; 24 s | 2.4; 29 s | **30**; 43 s |
+| A submission's usual p99 before the loss; the trivial program's, ms | 147; 79 | 54; 33 | 582; 227 |
+| The same from 10 s after it | 565; 115 | 92; 33 | 488; 120 |
+| Their ratio then, window by window: median; windows over 2, of 29 | 5.1; 29 | 2.6; 28 | 4.3; 29 |
+| The worst window's p99; the trivial program's, ms | **5,523**; 292 | **144**; 59 | **22,799**; 2,400 |
+| Jobs; reads refused | **1,764; 936,312** | 0; 0 | **224,046; 1,849,518** |
+| A first job's p99 | **19.6 s** | **12.4 s** | **15.1 s** |
+| A checkpoint's p99; the longest | **11.8**; 59 s | 4.6; 22 s | **31**; 111 s |
+| Replicas back after five minutes, of 18 | 7 | All, after 160 s | 17 |
+
+No promise broke. A usual p99 is the median of those of 2 s. We added run 15 to the plan, to see the changes while there was time to act on it. In run 16 the rig fell behind, and 42,268 offered jobs were never accepted.
+
+**No run stayed within twice the trivial program's p99 after the loss.** That program loses none of its hosts, and gains from the three that fall idle. Squall's survivors have half as many callers again, and every commit needs both replicas until the rebuild.
+
+The scenario now outgrows these hosts. Servers set more files aside than in run 13, so six have 97,272 places for workers, and the fleet ends at 97,800. In run 15 all were full from 586 s. Machines that joined before 580 s had a first job within 0.85 s at p99.
+
+### Where the time goes
+
+This is run 15.
+
+| | 50% | 90% | Slowest 1% | Last | Limit | Why the last were last |
+|---|---|---|---|---|---|---|
+| Cold start: slots filled | 24 s | 30 s | 38 s | 38 s | 2 s | Handshakes: 130,000 machines opened 398,000 streams |
+| A submission | 29 ms | 54 ms | 97 ms | 2.4 s | 11 ms | A fault: all that took a second came at the loss. Their times fit one to three dead servers in a row |
+| A read | 23 ms | 44 ms | 79 ms | 1.5 s | About 6 ms | Not traced |
+| A checkpoint | 2.6 s | 4.5 s | 4.6 s | 22 s | 11 ms | The longest that we sampled, 17 s, was sent 2 s after the loss |
+| A new machine's first job | 0.37 s | 0.72 s | 12 s | 18 s | 0.3 s if far | No place was left |
+| Orphans queued again | 29 s | 33 s | 34 s | 39 s | 30 s | Waiting for the lease to end |
+| 18 replicas rebuilt, from 90 s after the loss | 37 s | 64 s | | 70 s | About 45 s | Three rounds of six. The limit is three of the quickest copy |
+
+| One server, in cores of 8: running; in line for a core | Cold, to 30 s | 90 to 300 s | Storm, 310 to 360 s | 400 to 600 s |
+|---|---|---|---|---|
+| Replicas | 0.62; 0.98 | 0.71; 0.62 | 0.77; 0.65 | 0.87; 0.82 |
+| Callers' sockets | 0.52; 0.87 | 0.51; 0.49 | 0.59; 0.59 | 0.58; 0.70 |
+| Peers' | 0.27; 0.62 | 0.43; 0.51 | 0.33; 0.48 | 0.38; 0.57 |
+| Workers' | 0.55; 0.85 | 0.22; 0.22 | 0.26; 0.28 | 0.27; 0.32 |
+| The front | 0.20; 0.29 | 0.24; 0.15 | 0.26; 0.17 | 0.26; 0.21 |
+| The log | 0.17; 0.23 | 0.18; 0.16 | 0.14; 0.16 | 0.18; 0.20 |
+| Compactions | | 0.08; 0.06 | 0.13; 0.09 | 0.30; 0.25 |
+| The whole process | 3.1; 4.7 | 2.6; 2.3 | 2.8; 2.6 | 3.2; 3.3 |
+| Its threads' turns on a core, each second | 19,000 | 23,000 | 22,000 | 21,000 |
+| The VM is idle | 2.6 | 3.2 | 3.2 | 2.7 |
+
+Threads still wait as long as they run, beside three idle cores. No method stands out in the profile: the most is sleeping and waking, with 0.3 to 0.4 of a core.
+
+### Run 14: load that fed itself
+
+Until 440 s it was like run 13. Then it fell into a state that lasted to the end, while the trivial program's p99 rose only from about 120 to 170 ms.
+
+| From | What the records show |
+|---|---|
+| The start | One VM's replicas took a third more CPU than most. It was called slow and sent workers away, until most of the others held their 16,212. Another was often called slow though its own lateness was at most 5 ms, which points to its links |
+| 444 s | Only one of six survivors may be left out. The verdict passed to another, and the slow VM led three partitions again. Two of its replica loops were then busy 99 and 89% of the time |
+| 460 s | A follower's call asks all 18 partitions, so the followers' rounds went from about 3 s to 16. **Servers kept only 14 s of recent results,** by calculation. Each follower then searched all queues' results for its own. On a sound server that went from 0.08 of a core to 0.87, which kept them behind |
+| 460 s | Calls took over half a second, so [clients sent second copies](client-failover.md#where-connections-are-scarce). Every server was at its limit, and came to take up to 590 connections a second |
+| 544 s | The longest submission: 12.9 s, with five tries at full servers and two at dead ones |
+| 547 s | Workers [were sent to full servers](bugs/workers-sent-to-full-servers.md), and two machines lost their leases |
+| Throughout | [Rebuilds ran at a third of their rate](paced-rebuilds.md#the-rate-was-not-the-limit), so most partitions still needed both of their replicas |
+
+So the fixes for overload held where they applied: no worker lost a lease for staying with a slow server. They did not cover followers, callers' copies or a server's own orders.
+
+What earlier runs left untraced:
+
+| | Now |
+|---|---|
+| A first job | After the loss its p99 was 0.9 to 1.05 s while all servers had room, which is a far machine that meets two dead servers. From 510 s five of six were full, while the slow one had 2,400 places. Each new machine then tried the full and the dead in turn, for up to 33 s. The balancer did nothing, as the five were within 5% of the mean |
+| Checkpoints after the loss | They waited in the worker. From 410 s most servers had their workers send only every 10 s. A save was accepted 0.2 to 0.5 s after it was sent, as a median |
+| Checkpoints before it | A tenth seemed to wait 5 to 9 s. On each such machine the excess was one constant, and only for jobs of the cold start. The checker dates a job's work from its grant, so we infer that those began late. **That would be the rig's error,** and is not mended |
+| The longest checkpoint, 59 s | Saves that were replaced came only after 540 s, when workers moved and some waited 24 s to send |
+| The cold start's longest submission | In run 15 it was 29 s, on the one callers' host that lacked two cores. That host went on opening connections for 20 s, and had almost no idle time. On the other five it was 9.5 to 17 s |
+
+### What we changed
+
+| Change | By itself |
+|---|---|
+| Recent results take up to a 40th of the heap, and not 12 MiB. That is about two minutes at this size, in 72 MiB | A follower that was away for 10,000 results of one partition of 256 read no block of the store, where it had read 256 (`FollowTest`). [Searches](../core/src/main/java/squall/core/state/results/RecentBlocks.java) became cheaper after run 15, too |
+| A server points workers elsewhere once it is half way from the mean to its limit | In run 15 the six survivors were within 80 workers of each other at 580 s. They had been 580 apart, with none over 5% above the mean |
+| No worker is sent to full servers, and those with leases have places of their own | With a partition stalled for 40 s, 42 simulated workers opened no stream, where they had opened 233 |
+| A client pings before it sends a copy to a nearly full cluster | Not measured at full size |
+| Rebuilds | [Their own entry](paced-rebuilds.md#the-rate-was-not-the-limit) |
+
+**Run 15's hosts were calmer than run 14's, and it had others' changes too.** It was never slow enough to test the first, third and fourth rows, so we cannot say how much of its gain is theirs.
+Run 16 was. Its followers' reads took at most 0.3 of a core on the server that we profiled, and no lease was lost after 108 s. But the pings did not stop its storms of connections.
+
+| Weighed | Why not |
+|---|---|
+| Spread a server's replicas evenly over its loops | We first blamed that, since one server's loops were busy 84, 98, 31 and 5% of the time. But six replicas on four loops leave two on some loop anyway, and searches made the difference |
+| Fill a server's recent results backwards when a follower is behind them | A follower that comes to a server which had none searches only a few seconds, and once |
+| Give workers eight ninths of the places | It would fit this scenario's last 530 machines, and leave callers a sixth more than they need when calm. That is tuning to a scenario |
+| Have the refusal of a full server name one with room | Even servers fill up together, so there is none to name |
+
+### Run 16, and what stands in the way
+
+Two servers lacked four to five cores for most of the first five minutes, and up to four did at once in the cold start. The trivial program's p99 was over 100 ms in every window before the loss.
+So this run cannot show whether the changes since run 15 gain or cost anything. It does show these, which are all open.
+
+| Seen | What the records show |
+|---|---|
+| 16,714 leases lost on one host of the fleet | It lacked two to three of its six cores, and the rig's timers there ran up to 104 s late. We put these down to the rig |
+| **6,859 leases lost on the others, all before 90 s** | We followed three machines. Two had left a working server, as only an order makes them do. All three then spent 25 to 30 s on servers that dropped them or kept them in line for a handshake. The others have room while the fleet is still arriving, so the new rule lets a slow server send workers away. **An order to move should be obeyed only once another server has confirmed a renewal,** as scouts do |
+| Submissions of 20 to 30 s, from 250 s and from 570 s | At 250 s three servers lacked three to five cores and a fourth two. They went on leading partitions for 15 s, since too many were late for one to stand out. At 570 s the verdict of "slow" passed to another survivor, and one that lacked four cores led three partitions again |
+| Those spells lasted 20 to 30 s | Refusals and calls of over 2 s sent every caller to a second server. Each server took 350 to 670 connections a second, and 62,000 and 93,000 tries ended with their connection closed. The places that workers with leases may now take left callers up to 280 fewer on each |
+| Checkpoints | Most workers were told to send only every 10 s, again and again |
+
+So a full server still makes any long spell worse, and 20,000 files for each of nine servers keep them full. The next run should have more files or twelve servers, and the old build beside it.
