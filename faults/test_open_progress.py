@@ -1,13 +1,10 @@
 """A server that should catch up."""
 
 import os
-from unittest.mock import patch
 
 from audit.check.history import History
 from audit.check.paces import starved_start
 from audit.clusters.founded import SHAPES
-from audit.faults.catalogue import FAULTS
-from audit.faults.slowness import tenth_core_start
 from audit.record import Record
 from audit.run import Plan, run
 
@@ -16,11 +13,10 @@ from faults.verdicts import KnownIssue
 
 
 class StarvedServerTest(FaultTest):
-    @KnownIssue("outages-7", "a starved server catches up")
-    @patch.dict(FAULTS, {"tenth-core-start": tenth_core_start})
-    def test_a_server_on_a_tenth_of_a_core_catches_up_under_the_audits_load(self) -> None:
+    @KnownIssue("outages-7", "a starved server catches up", sometimes=True)
+    def test_a_server_on_a_quarter_of_a_core_catches_up_under_the_audits_load(self) -> None:
         os.environ.update(self.host.env)
-        plan = Plan(seed=1, shape=SHAPES["three"], faults=["tenth-core-start"], pipelines=True)
+        plan = Plan(seed=1, shape=SHAPES["three"], faults=["quarter-core-start"], pipelines=True)
         record = Record.read(run(self.host.new_folder("audit"), plan))
         outcomes = record.noted("outcome")
         what = "a starved server catches up"

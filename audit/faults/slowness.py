@@ -68,11 +68,6 @@ def quarter_core_start(hand: Hand) -> None:
     _start_starved(hand, 0.25)
 
 
-def tenth_core_start(hand: Hand) -> None:
-    """Not in the catalogue, since no server catches up on so little."""
-    _start_starved(hand, 0.1)
-
-
 def _start_starved(hand: Hand, share: float) -> None:
     """As on a crowded machine, it sees many cores, and gets a share of one."""
     (server,) = hand.pick(1)

@@ -10,6 +10,6 @@ No bound on the log can promise it. A server has caught up only once it applies 
 
 [A later trace](../restart-on-crowded-cores.md#the-least) mended the starved compiler, and measured the least. A warm follower needs about 0.17 of a core for the audit's load, and a new one twice that.
 On 0.4 of a core a new one now begins to gain on the log after 35 s. On a quarter it never did, in one run on a busy machine, though it answered 82% of its calls, against 67% before.
-An idle machine may just manage it, so the test now gives the server a tenth of a core, and fails for certain.
+An idle machine may just manage it, so the test is still marked as failing only at times. We tried a tenth of a core, which fails for certain. But that is less than a warm server needs, so no fix could pass it, and we went back.
 
 That fault is the only test: simulated tasks take no time, so the simulation cannot show it.
