@@ -55,3 +55,57 @@ The fleet hardly waits: after the cold start every live slot had a job, and good
 - **Each answer is a send of its own.** Flushes to workers and callers take 33 to 47% of a core.
 - **The one disk is near its limit.** Three servers write 306 to 334 MB/s to it, and its slow syncs began the worst spell before the fault.
 - **A cold server is bound by its cores,** and compiles on a quarter of them.
+
+The rig times each batch of the opening bulk from the run's start. So "submissions waited 19 s", here and in earlier tables, is the time until the whole bulk was accepted. We had read it as one call's wait.
+
+## Short runs of the changes since
+
+`release-day-short.toml` at x2, in two pairs. Each pair ran in turn on its own VM, with one run of each, so compare only within a pair. "Midway" is 810d5d4f with four branches that had not yet landed, and without the floor on the callers' beat of 62b3a065.
+
+| | 8876b719 | Midway | 8876b719 | b44e6f7c |
+|---|---|---|---|---|
+| A server's cores, 60 to 100 s | 2.76 | 2.72 | 3.11 | 2.79 |
+| The loops: callers'; replicas'; workers'; the front | 69; 66; 37; 20 | 66; 66; 34; 18 | 77; 74; 45; 24 | 62; 67; 40; 23 |
+| Turns on a core each second | 8,600 | 10,100 | 7,600 | 6,200 |
+| Garbage, MB/s | 553 | 509 | 544 | 482 |
+| Submit p99 of the worst 2 s then; the longest sync, ms | 269; 76 | 1,197; 129 | 202; 39 | 253; 88 |
+| Cold start: slots full; the bulk accepted, s | 32; 27, with 1.4 cores stolen | 25; 23 | 37; 33 | 30; 26 |
+| Checkpoint p99, s | 6.0 | 6.5 | See below | See below |
+
+Midway, the CPU that was saved seems to have gone on more turns, since the beat shortens as entries get quick. **Slow syncs between 50 and 100 s still set the worst p99,** with [the shorter log](a-shorter-log.md) too.
+They do not follow the rate: at x2.5, 397 MB/s passed with syncs of 5 ms. That run of the midway code used 3.1 cores, and up to 3.7 with two servers. Its worst 10 s had p99s of 214 and 273 ms, and its checkpoint p99 was 7.6 s.
+
+At x1.5 we have no clean pair for the cores. The host took 3 cores from 8876b719, which used 2.58, and 0.3 from 77be51ab, which used 2.54. Its cold start took 18 s on a quiet host, and that of 8876b719 took 20 s on another.
+Both runs of 77be51ab, and the whole one below, had a few lines added that timed large calls.
+
+### Two servers at x2 do not catch up
+
+A whole run of 77be51ab at x2 met a host that took up to 6 cores for eight minutes. It collapsed when the server died, and was still saturated 100 s after the theft had ended. Reads took 6 s, and submissions up to 291 s.
+It refused 1.25 million jobs after the warm-up: 5,800 a second at the worst, and 2,100 at the end. No promise broke, and no healthy lease was lost. The rig too fell behind.
+
+To learn whether that was new, the second pair above got the same theft: two busy loops on each server's core, from 110 to 130 s.
+
+| | 8876b719 | b44e6f7c |
+|---|---|---|
+| Jobs refused in 100 to 120 s, to 140, to 160, to 170, thousands | 16; 56; 87; 19 | 17; 65; 103; 25 |
+| In the last 10 s: read p99, s; a server's cores | 6.1; 3.9 | 6.1; 3.9 |
+| The longest submission; checkpoint p99; the longest requeue, s | 61; 31; 49 | 61; 38; 49 |
+| Healthy leases lost | 0 | 0 |
+
+So it is not new, though the newer code refused 19% more jobs in this one run. Two survivors use about 3 of their 4 cores at x2. We did not trace why the last core does not work off the backlog sooner, nor run long enough to see it gone.
+The busiest thread, at 70 to 77% of a core against about 50 in calm, is the first lead.
+
+## Bursts and tiny jobs
+
+We expected cliffs, and found none. One run of each in turn, at x1; the newer code is a76ed504, whose servers are those of 8876b719.
+
+| | f2ec0117 | With the fixes for overload |
+|---|---|---|
+| `tiny-jobs.toml`: goodput; a server's cores | 98.05%; 1.48 | 98.08%; 1.48 |
+| `bursts.toml`: a million instant jobs have ended after, s; a server's cores | 4.0; 1.49 | 4.2; 1.49 |
+| `zone-squeeze-short.toml` at x2.5: a server's cores; submit p99 of the worst 10 s, ms; the longest sync | 1.96; 682; 141 | 2.14; 265; 72 |
+
+The host took up to 12 cores for the first 70 s of the last run, so its gap in cores is unsure. Otherwise the fixes cost nothing that shows here.
+
+The first `bursts.toml` showed two false cliffs. A submit p99 of 2.4 s was the bursts' own batches, timed from the burst's start. A tail of 8 s was most likely the last jobs waiting for slots that the engineer held: it went when the bursts left 1% free.
+What remains is real: others' calls miss the gate while a burst starts and while it ends, with p99s of 345 and 198 ms. We did not trace that.
