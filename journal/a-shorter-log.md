@@ -1,5 +1,7 @@
 # A shorter log
 
+**This was built in d24f95a5, and [taken out again](#why-it-was-taken-out).** Only the rule for what another server lacks remains.
+
 ## The problem
 
 In a whole run of `release-day.toml` at x2, the worst spells before the fault came in the first 140 s, with a submit p99 of 290 to 390 ms. Reads were not slowed. A block's sync took 30 to 70 ms, and the log's thread 21% of a core.
@@ -40,3 +42,27 @@ One at x2.5 had 49 and 5. Those runs show no gain, and differ by more than any c
 - The checkpoints of a lost zone's jobs are copied to the store some 25 s sooner, and a few more of them.
 - **An overload that delays checkpoints by over 8 s makes one round copy them,** which is up to a gigabyte at x2, before rounds go back to the longer age. It took a delay of 33 s before. We reasoned that, and have not seen it.
   Judging a round after each replica, and giving it up, would cut that to a sixth. That was written too late to be tested, and is not in the code.
+
+## Why it was taken out
+
+We ran the case of [deep starvation](bugs/deep-starvation-loses-leases.md) at x0.33, where the fleet is large enough for [turns](taking-turns.md). Three servers of one core each had about a quarter of it, from 60 to 120 s.
+With all the changes for speed, three runs of three lost healthy leases. The code from before them lost none in three. So we put back one old rule at a time, by switches, with five clusters side by side in each round.
+
+| Code | The rig's longest requeue in each run, s | Healthy leases lost |
+|---|---|---|
+| 8876b719, before the changes | 50; 45; 61 | 0 |
+| ab27a79d, with all of them | 59; 58; 61 | **227; 3,972; 2,792** |
+| The same, in the rounds with switches | 58; 64; 53 | 0 |
+| Less the turns | 52; 44 | 0 |
+| Less the changes to reads | 50; 56 | 0 |
+| Less the compilers' settings | 48 | 0 |
+| Less the followers' runs | 55; 45 | 0 |
+| **Less the early trimming** | 37; 48 | 0 |
+| Less that and the followers' runs | 37; 40 | 0 |
+| Less all five | 47 | 0 |
+
+**This does not prove the cause.** No run with switches lost a lease, and those were 10 s shorter. The rig's longest requeue can also be its own late sight of one.
+But the five runs without the early trimming averaged 42 s, and the thirteen with it 54. The cost above predicts that: saves waited most of a minute, so a round had to copy them while the server was starved.
+The old rule's first round comes at 117 s, so it may merely have missed this case's starvation.
+
+No run had shown that the shorter log helps a gate, so we took it out. Slow syncs while the log fills new files are therefore back until about 140 s. To try it again, trim early only while saves are on time.

@@ -427,35 +427,6 @@ class DiskTest {
     }
   }
 
-  @Test
-  void whatEveryServerHasLeavesTheLogEarly() {
-    var busy = SimCluster.of(3, 1, 3, Tuning.TINY.withLog(10_000, 4 << 20));
-    Box leader = busy.leader(0);
-    writeSteadily(busy, leader, 10_000);
-    long inAKeep = leader.node().counters().logBytesWritten();
-
-    for (int i = 0; i < 100; i++) {
-      writeSteadily(busy, leader, 200);
-      assertThat(leader.node().counters().logBytes()).isLessThan(inAKeep * 4 / 5);
-    }
-  }
-
-  /** The ledger keeps 64 to 96 commands, which here are those of 6 to 10 s. */
-  @Test
-  void whatTheMachineStillWantsStaysInTheLogForTheWholeTime() {
-    var slow = SimCluster.of(3, 1, 3, Tuning.TINY.withLog(10_000, 4 << 20));
-    Box leader = slow.leader(0);
-    long largest = 0;
-
-    for (int i = 0; i < 300; i++) {
-      slow.propose(leader, 0, 2000, _ -> {});
-      slow.world.runFor(100);
-      largest = Math.max(largest, leader.node().counters().logBytes());
-    }
-
-    assertThat(largest).isGreaterThan(leader.node().counters().logBytesWritten() * 3 / 10);
-  }
-
   @ParameterizedTest
   @ValueSource(ints = {20_000, 21_000, 22_000, 23_000, 24_000, 25_000})
   void aServerThatIsAwayForLessThanEntriesAreKeptNeedsNoSnapshot(int beforeMs) {

@@ -217,7 +217,6 @@ final class Applier implements ReplicatedStateMachine.CommandLog {
 
   @Override
   public Supplier<byte[]> excerpt(long index, int offset, int length, int crc32c) {
-    context.node.excerptBytes.add(length);
     return log.excerpt(index, offset, length, crc32c);
   }
 

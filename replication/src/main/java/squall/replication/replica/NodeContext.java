@@ -52,9 +52,6 @@ public final class NodeContext {
   final AtomicInteger snapshotsBeingSent = new AtomicInteger();
   final Set<Snapshot> snapshotsOfBackups = ConcurrentHashMap.newKeySet();
 
-  /** What the machines have wanted of their entries since a round of trimming last began. */
-  final LongAdder excerptBytes = new LongAdder();
-
   /** Since when each applier that waits for the store has, by the clock of its loop. */
   final Map<Applier, Long> blockedSinceMs = new ConcurrentHashMap<>();
 

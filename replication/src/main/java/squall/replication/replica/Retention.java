@@ -14,25 +14,13 @@ import squall.replication.log.Segment;
  * Trims the log, on a disk loop of its own. When the oldest segment is due, a round takes it and
  * those that soon will be: each replica in turn saves without them, the store is flushed, and only
  * then are they dropped. Their files are kept for new segments while the disk has plenty of room.
- *
- * <p>A file that is written over costs the disk less than a new one, so the log is kept short. Only
- * what another server lacks is sure to stay for the whole time. See journal/a-shorter-log.md.
  */
 public final class Retention {
   private static final Logger LOG = LoggerFactory.getLogger(Retention.class);
   private static final long CHECK_MS = 250;
 
   /** A round is spread over this fraction of the time for which entries are kept. */
-  private static final int ROUNDS_IN_KEEP = 18;
-
-  /** What every server has goes at this share of the usual age. */
-  private static final double EARLY_SHARE = 0.6;
-
-  /** Unless the machines still wanted over one part in so many of what a round took. */
-  private static final int WANTED_PARTS = 3;
-
-  /** It then goes at the usual age, for so many times as long as entries are kept. */
-  private static final int LATE_FOR_KEEPS = 10;
+  private static final int ROUNDS_IN_KEEP = 6;
 
   private static final int DROPS_IN_KEEP = 6_000;
   private static final long FREEING_PAUSE_MS = 15;
@@ -55,7 +43,6 @@ public final class Retention {
   private boolean trimming;
   private boolean freeing;
   private int turn;
-  private long earlyFromMs = Long.MIN_VALUE;
 
   public Retention(NodeContext node, Disk disk, Loop diskLoop, List<Replica> replicas) {
     this.node = node;
@@ -90,9 +77,8 @@ public final class Retention {
     node.snapshotTraffic.setUrgent(lastSegmentPast(0, 0.4) >= pinnedSegment());
     // A round starts past the age and goes well below it, so that rounds are few. Near the cap
     // it takes little, since a checkpoint that is trimmed before the next comes is written twice.
-    if (!trimming && lastSegmentPast(1, 0.85) > 0) {
+    if (!trimming && lastSegmentPast(1.3, 0.85) > 0) {
       trimming = true;
-      node.excerptBytes.reset();
       release(0, lastSegmentOfRound());
     }
     if (!freeing) {
@@ -115,11 +101,11 @@ public final class Retention {
     long cap = Math.min(Math.min(tuning.logCapBytes(), room / 3 * 2), affordable);
     long pinned = pinnedSegment();
     long lacked = replicas.stream().mapToLong(Replica::lackedSegment).min().orElseThrow();
-    double shareIfHad = shareOfAge * (loop.nowMs() >= earlyFromMs ? EARLY_SHARE : 1);
     long last = 0;
     for (Segment segment : segments.subList(0, Math.max(0, segments.size() - 1))) {
-      // With one to spare, as a server may know of entries that it has yet to sync.
-      double share = segment.number() < lacked - 1 ? shareIfHad : Math.max(1, shareOfAge);
+      // What another server lacks stays for the whole time, and one segment more, as a server may
+      // know of entries that it has yet to sync.
+      double share = segment.number() < lacked - 1 ? shareOfAge : Math.max(1, shareOfAge);
       boolean old = loop.nowMs() - segment.writtenAtMs() > share * tuning.logKeepMs();
       boolean past =
           segment.number() < pinned
@@ -148,7 +134,6 @@ public final class Retention {
 
   private void release(int next, long through) {
     if (next == replicas.size()) {
-      reviewCost(through);
       node.replay.flush(loop.nowMs());
       node.store.then(loop, () -> drop(through));
       return;
@@ -160,18 +145,6 @@ public final class Retention {
             () ->
                 replica.release(
                     through, done -> loop.execute(() -> released(next, through, done))));
-  }
-
-  /** Checkpoints that are further apart than the log is long are all written twice. */
-  private void reviewCost(long through) {
-    long taken =
-        node.log.segments().stream()
-            .filter(segment -> segment.number() <= through)
-            .mapToLong(Segment::weight)
-            .sum();
-    if (node.excerptBytes.sum() > taken / WANTED_PARTS) {
-      earlyFromMs = loop.nowMs() + LATE_FOR_KEEPS * tuning.logKeepMs();
-    }
   }
 
   private void released(int replica, long through, boolean done) {
