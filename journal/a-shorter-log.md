@@ -60,9 +60,10 @@ With all the changes for speed, three runs of three lost healthy leases. The cod
 | **Less the early trimming** | 37; 48 | 0 |
 | Less that and the followers' runs | 37; 40 | 0 |
 | Less all five | 47 | 0 |
+| a7f31227, with the early trimming taken out, in the case's full length | 52; 55; 40; 58 | **89;** 0; 0; **2,735** |
 
-**This does not prove the cause.** No run with switches lost a lease, and those were 10 s shorter. The rig's longest requeue can also be its own late sight of one.
-But the five runs without the early trimming averaged 42 s, and the thirteen with it 54. The cost above predicts that: saves waited most of a minute, so a round had to copy them while the server was starved.
+**Our guess was wrong, or not the whole cause.** We decided before the last row was run, and in it two runs of four still lost leases. No run with switches lost a lease, and those were 10 s shorter. The rig's longest requeue can also be its own late sight of one.
+We went by those requeues: the five runs without the early trimming averaged 42 s, and the thirteen with it 54. The last row's average 51. The cost above predicts that: saves waited most of a minute, so a round had to copy them while the server was starved.
 The old rule's first round comes at 117 s, so it may merely have missed this case's starvation.
 
 No run had shown that the shorter log helps a gate, so we took it out. Slow syncs while the log fills new files are therefore back until about 140 s. To try it again, trim early only while saves are on time.

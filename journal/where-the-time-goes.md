@@ -95,6 +95,39 @@ To learn whether that was new, the second pair above got the same theft: two bus
 So it is not new, though the newer code refused 19% more jobs in this one run. Two survivors use about 3 of their 4 cores at x2. We did not trace why the last core does not work off the backlog sooner, nor run long enough to see it gone.
 The busiest thread, at 70 to 77% of a core against about 50 in calm, is the first lead.
 
+## Whole runs with all the changes: ab27a79d
+
+Three runs at x1.75 on one quiet VM [met every gate](../docs/performance.md#capacity). They had no profiler, and 8876b719 was not run at that scale, so **they do not show how much of this is new.** This is the second.
+
+| x1.75 | 50% | 90% | Slowest 1% | Last | Limit | Why the last were last |
+|---|---|---|---|---|---|---|
+| Cold start: slots filled, s | | | 21 | | 5.7 | Waiting for cores, with compiling on 58% of one for 40 s. The bulk was in after 18 s |
+| Steady: a submission, ms | 21 | 31 | 49 | 547 | 1.3 | The failover. Next, a sync of 100 ms between 240 and 280 s |
+| Steady: a read, ms | 19 | 29 | 45 | 508 | 0.2 | The failover |
+| Steady: a checkpoint, s | 2.6 | 4.5 | 4.5 | 9.1 | 0.0013 | By design, a save waits to travel with its machine's others |
+| Storm: orphans queued again, s | | | | 35 | 30 | Waiting for the lease to end |
+| The cores of all servers, steady | 5.9 | | | | 2.3 | |
+
+| One server before the fault, in % of a core | Replicas | Callers | Workers | Peers | The front | Compactions | The log | The collector |
+|---|---|---|---|---|---|---|---|---|
+| Running; in line for a core | 47; 18 | 44; 14 | 28; 13 | 19; 13 | 17; 9 | 13; 5 | 8; 13 | 7; 1 |
+
+`bench/overload.py` ran once on a7f31227, and lost no lease. At x0.4 it missed both p99s, with 143 and 105 ms, and its checkpoint p99 was 5.9 s.
+At x1 it missed eight gates: that p99 was 13.7 s, and 33,578 reads went unanswered. [Before the changes](being-slow-cancels-nothing.md), on another day, those were 6.7 s and 967. No old build ran beside it, so a step back is not ruled out.
+
+What stands in the way:
+
+| Aim | Reached | What stands in the way |
+|---|---|---|
+| `release-day.toml` at x2.5 | x1.75, at ab27a79d | The one disk. Before the fault, each 40 s with a p99 over 100 ms had a sync of 35 to 100 ms. At x2, two survivors also [lack room to catch up](#two-servers-at-x2-do-not-catch-up) |
+| 4 cores in all at x1.5 | Not measured there; 5.6 to 6.2 at x1.75 | The profile is flat. No one change saved over 6% of a server |
+| A median near the limit | 21 ms, where x1.5 once had 9 | The beat of 20 ms, which we chose for its CPU and its tail |
+| `zone-squeeze.toml` at x3 | No whole run | The disk, in short runs at x2.5 |
+| A cold start at x1.5 in 10 s | 18 s | Servers use 3.8 of their 4 cores throughout: see [the cold start](cold-start.md) |
+| A restart in 5 s | 6 s on four shared cores | [The JVM's start and its compilers](restart-on-crowded-cores.md) |
+| Three times PostgreSQL's lifecycles | 2.0 to 2.4 times | Not traced. Compiling takes a third of the CPU early in a run, and the rest is flat |
+| A lost zone at 130,000 machines | No call over 2.4 s on calm hosts; 30 s on starved ones | [Full servers, and orders to move](nine-servers.md#run-16-and-what-stands-in-the-way) |
+
 ## Bursts and tiny jobs
 
 We expected cliffs, and found none. One run of each in turn, at x1; the newer code is a76ed504, whose servers are those of 8876b719.

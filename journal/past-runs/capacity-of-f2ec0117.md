@@ -147,3 +147,19 @@ with the schema that was fastest for each load. Three replicas shared 8 cores an
 | 4 | 40; 64; 44 | 37; 63; 38 | 14; 20; 12 | **2.9; 3.2; 3.5 times** | 3.5 |
 
 This rate is about that of the first version. With 4 checkpoints, PostgreSQL has reached 28 thousand [on another VM](servers.md), where the lead was 2.3 times. So that lead depends on the host.
+
+## Three whole runs at x1.5
+
+`release-day.toml` on three servers of 4 cores met every gate in each.
+
+| Three whole runs of 59c2d3e7 | Run 1 | Run 2 | Run 3 | Gate |
+|---|---|---|---|---|
+| Median submission; read | 9; 9 ms | 9; 8 ms | 8; 8 ms | |
+| Submit p99, worst 10 s | 47 ms | 41 ms | 38 ms | 100 ms |
+| Read p99, worst 10 s | 41 ms | 38 ms | 35 ms | 100 ms |
+| The longest call as the server dies | 0.49 s | 0.45 s | 0.41 s | 5 s |
+| The longest wait of a lost machine's job to be queued again | 35 s | 35 s | 33 s | 45 s |
+| Checkpoint p99 | 4.5 s | 4.5 s | 4.5 s | 6 s |
+| Share of slot time spent on useful work | 99.42% | 99.43% | 99.43% | 99.2% |
+| A server's busy cores, with three; two alive | 2.2; 2.5 | 2.1; 2.5 | 2.1; 2.3 | |
+| Cores that the host took, of 32 | 0.02 | 0.00 | 0.00 | |
