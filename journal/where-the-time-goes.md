@@ -112,6 +112,8 @@ Three runs at x1.75 on one quiet VM [met every gate](../docs/performance.md#capa
 |---|---|---|---|---|---|---|---|---|
 | Running; in line for a core | 47; 18 | 44; 14 | 28; 13 | 19; 13 | 17; 9 | 13; 5 | 8; 13 | 7; 1 |
 
+The one whole run of a7f31227 met a host that took 8 to 12 cores from 120 to 240 s, and missed three gates. Outside those minutes and the failover, no 2 s had a p99 over 94 ms once it was warm.
+
 `bench/overload.py` ran once on a7f31227, and lost no lease. At x0.4 it missed both p99s, with 143 and 105 ms, and its checkpoint p99 was 5.9 s.
 At x1 it missed eight gates: that p99 was 13.7 s, and 33,578 reads went unanswered. [Before the changes](being-slow-cancels-nothing.md), on another day, those were 6.7 s and 967. No old build ran beside it, so a step back is not ruled out.
 
